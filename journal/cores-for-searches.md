@@ -30,6 +30,11 @@ Three nodes with 200,000 documents and the driver shared four cores, and one nod
 
 Other work on those cores varied, and was heaviest in the last turn.
 
+## Spare threads
+
+The yardstick's profile had 24 search threads on a node of 8 cores, and the spare ones did 70% of the work, though reads of the disk were 5 samples in 44,000. One burst of reads had started them, and they never idled long enough to end.
+A thread that had been woken counted for nothing until it ran, so while it waited for a core the next was woken too. A spare now works only while some thread waits for the disk. That was not timed by itself.
+
 ## Who is left free
 
 A node under a quota, or of `cluster up`, may run on more cores than it counts, and cannot know which of them others use. Its threads stay free. So do the loops, which outrank a search on any core.

@@ -25,7 +25,8 @@ import quillstone.search.ScheduledWork.Progress;
  * split between half of the threads. That costs more processor time, and less waiting.
  *
  * <p>A thread that waits for the disk does not count as running, and a <i>spare</i> one may be
- * started in its place.
+ * started in its place. That works only while some thread waits, since the regular ones may have
+ * cores of their own.
  */
 final class SearchScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SearchScheduler.class);
@@ -81,6 +82,7 @@ final class SearchScheduler implements AutoCloseable {
   /** The latest to fall idle is woken first, since its buffers are still in some core's cache. */
   private final Deque<Condition> idle = new ArrayDeque<>();
 
+  private final Deque<Condition> idleSpares = new ArrayDeque<>();
   private final ArrivalQueue fresh = new ArrivalQueue();
   private final CostlyBacklog backlog = new CostlyBacklog();
   private final LongSteps longSteps;
@@ -156,6 +158,7 @@ final class SearchScheduler implements AutoCloseable {
     try {
       closed = true;
       idle.forEach(Condition::signal);
+      idleSpares.forEach(Condition::signal);
     } finally {
       lock.unlock();
     }
@@ -188,8 +191,13 @@ final class SearchScheduler implements AutoCloseable {
 
   private void takeTurns(DiskWaits.Watcher watcher, boolean spare) throws InterruptedException {
     Condition workCame = lock.newCondition();
+    Deque<Condition> peers = spare ? idleSpares : idle;
     for (boolean needed = true; needed && !closed; ) {
-      boolean mayRun = hasFreePlace();
+      boolean givesWay = spare && unreplaced() < 0;
+      if (givesWay && (!fresh.isEmpty() || costlyMayRun())) {
+        wakeOne();
+      }
+      boolean mayRun = !givesWay && hasFreePlace();
       boolean costlyWaits = mayRun && costlyMayRun();
       long dueForNanos = costlyWaits ? clock.nanos() - nextCostlyNanos : -1;
       watcher.costly = dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS);
@@ -198,7 +206,7 @@ final class SearchScheduler implements AutoCloseable {
       } else if (mayRun && !fresh.isEmpty()) {
         runFreshOrSplit(fresh.remove());
       } else {
-        idle.push(workCame);
+        peers.push(workCame);
         if (costlyWaits) {
           clock.rest(workCame, -dueForNanos);
         } else if (spare) {
@@ -206,7 +214,7 @@ final class SearchScheduler implements AutoCloseable {
         } else {
           workCame.await();
         }
-        boolean woken = !idle.remove(workCame);
+        boolean woken = !peers.remove(workCame);
         needed = woken || costlyWaits || !spare;
       }
     }
@@ -255,10 +263,17 @@ final class SearchScheduler implements AutoCloseable {
     }
     if (!idle.isEmpty()) {
       idle.pop().signal();
-    } else if (spares < waits.fresh() + waits.costly()) {
+    } else if (unreplaced() > 0 && !idleSpares.isEmpty()) {
+      idleSpares.pop().signal();
+    } else if (unreplaced() > 0) {
       spares++;
       workers.execute(() -> serve(/* spare= */ true));
     }
+  }
+
+  /** The threads that wait for the disk, less the spare ones that are awake. */
+  private int unreplaced() {
+    return waits.fresh() + waits.costly() - (spares - idleSpares.size());
   }
 
   private boolean needsHelp() {

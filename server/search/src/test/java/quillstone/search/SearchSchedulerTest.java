@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quillstone.index.io.ReadWatcher;
 import quillstone.model.search.Task;
 import quillstone.testkit.Hang;
 
@@ -104,6 +105,39 @@ class SearchSchedulerTest {
       assertThat(inTime).isTrue();
     }
     assertThat(givenUp).hasValue(0);
+  }
+
+  @Test
+  void aSpareThreadWorksOnlyWhileAnotherWaitsForTheDisk() throws Exception {
+    var stoodIn = new CompletableFuture<Thread>();
+    var read = new CompletableFuture<Thread>();
+    var next = new CompletableFuture<Thread>();
+    BooleanSupplier reading =
+        () -> {
+          ReadWatcher.current().begin(/* likelyCached= */ false);
+          var _ = stoodIn.join();
+          ReadWatcher.current().end();
+          return read.complete(Thread.currentThread());
+        };
+    BooleanSupplier meanwhile =
+        () -> {
+          stoodIn.complete(Thread.currentThread());
+          Thread regular = read.join();
+          while (regular.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+          }
+          return true;
+        };
+    try (var scheduler = new SearchScheduler(1, 1, new SimpleMeterRegistry())) {
+      scheduler.submit(
+          Stream.of(reading, meanwhile, () -> next.complete(Thread.currentThread()))
+              .map(each -> work(each).getFirst())
+              .toList());
+
+      assertThat(next.get(Hang.LIMIT.toSeconds(), TimeUnit.SECONDS))
+          .isEqualTo(read.join())
+          .isNotEqualTo(stoodIn.join());
+    }
   }
 
   @Test
