@@ -13,7 +13,7 @@ import quillstone.model.schema.CollectionSpec;
  */
 public record Founding(
     CollectionSpec collection, int dataNodes, int copysetsPerNode, boolean restoring) {
-  /** One copyset a node in a small cluster, and three from nine nodes up. */
+  /** One copyset a node in a small cluster, or a very large one, and three from 9 to 199 nodes. */
   public static final int AUTOMATIC = 0;
 
   /**
@@ -21,6 +21,12 @@ public record Founding(
    * peers to take its load, for an eighth more work. See journal/runs/yardstick.md.
    */
   private static final int NODES_FOR_THREE_COPYSETS = 9;
+
+  /**
+   * Every query waits for every copyset. With more than 200, too many messages are needed, and some
+   * three replicas are too often away together. See journal/a-thousand-machines.md.
+   */
+  private static final int NODES_FOR_ONE_AGAIN = 200;
 
   public Founding {
     if (dataNodes < Group.REPLICAS) {
@@ -31,7 +37,8 @@ public record Founding(
       throw new IllegalArgumentException("a node cannot have " + copysetsPerNode + " copysets");
     }
     if (copysetsPerNode == AUTOMATIC) {
-      copysetsPerNode = dataNodes < NODES_FOR_THREE_COPYSETS ? 1 : 3;
+      copysetsPerNode =
+          dataNodes < NODES_FOR_THREE_COPYSETS || dataNodes >= NODES_FOR_ONE_AGAIN ? 1 : 3;
     }
   }
 

@@ -69,7 +69,7 @@ final class SearchCluster {
       () -> CompletableFuture.completedFuture(new Evidence.ByPeer());
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
-  private final ScatterSettings settings;
+  private ScatterSettings settings;
   private Searches coordinator;
   private NodeId coordinatorId = new NodeId("c0");
 
@@ -107,6 +107,11 @@ final class SearchCluster {
     coordinatorMachine().kill();
     Boot boot = coordinatorMachine().start();
     startCoordinator(boot, boot.loop());
+  }
+
+  void restartCoordinator(ScatterSettings with) {
+    settings = with;
+    restartCoordinator();
   }
 
   /** From now on, queries go to a coordinator in this data node's process. */

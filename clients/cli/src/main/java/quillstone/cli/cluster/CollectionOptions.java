@@ -27,7 +27,7 @@ final class CollectionOptions {
       names = "--copysets",
       paramLabel = "N",
       description =
-          "About how many pairs of peers each node shares its shards with. 0 gives 1 below nine nodes, and otherwise 3.")
+          "About how many pairs of peers each node shares its shards with. 0 gives 3 from 9 to 199 data nodes, and otherwise 1.")
   int copysets = 0;
 
   @Option(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -90,17 +92,51 @@ public final class FaultRun implements AutoCloseable {
     actions.forEach(action -> action.cancel(false));
     thread.close();
     pauser.close();
-    for (CompletableFuture<Response> injection : injections) {
-      Target.ok(injection);
-    }
-    for (int node = 0; !injections.isEmpty() && node < target.members().size(); node++) {
-      Target.ok(target.sendTo(node, Request.write("DELETE", "/_faults", new byte[0])));
+    if (!injections.isEmpty()) {
+      int unapplied = awaitNearlyAll(injections);
+      Request end = Request.write("DELETE", "/_faults", new byte[0]);
+      var _ =
+          awaitNearlyAll(
+              IntStream.range(0, target.members().size())
+                  .mapToObj(node -> target.sendTo(node, end))
+                  .toList());
+      if (unapplied > 0) {
+        log.accept(unapplied + " nodes did not take their fault");
+      }
     }
     for (Future<?> action : actions) {
       if (action.state() == Future.State.FAILED) {
         throw new IOException("a fault failed: " + action.exceptionNow().getMessage());
       }
     }
+  }
+
+  /**
+   * Among hundreds of machines one may well be down, which is no easier than any fault. So it goes
+   * on without one call in a hundred, and returns how many have not succeeded.
+   */
+  static int awaitNearlyAll(List<CompletableFuture<Response>> calls) throws IOException {
+    int spare = calls.size() / 100;
+    var ended = new LinkedBlockingQueue<CompletableFuture<Response>>();
+    calls.forEach(
+        call -> {
+          var _ = call.whenComplete((_, _) -> ended.add(call));
+        });
+    int left = calls.size();
+    for (int failed = 0; left > spare || !ended.isEmpty(); ) {
+      try {
+        Target.ok(ended.take());
+        left--;
+      } catch (IOException e) {
+        if (++failed > spare) {
+          throw e;
+        }
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+    }
+    return left;
   }
 
   private List<Integer> firstRack() {

@@ -6,11 +6,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import quillstone.client.Request;
+import quillstone.client.Response;
 
 /** Follows the counters in each node's {@code /metrics} that tell of searches and hedges. */
 public final class ServerCounters {
@@ -19,6 +21,11 @@ public final class ServerCounters {
           "quillstone_(\\w*(?:hedge|shard_search|shards_asked|silences|unproven)\\w*)_total(\\{[^}]*})? (\\S+)");
   private static final Request METRICS =
       Request.read("/metrics").withTimeout(Duration.ofSeconds(1));
+
+  /** A thousand pages at once would delay the driver's own requests. */
+  private static final int AT_ONCE = 50;
+
+  private static final long SPREAD_MILLIS = 800;
 
   private final Target target;
 
@@ -31,24 +38,22 @@ public final class ServerCounters {
     this.target = target;
   }
 
-  /**
-   * Reads every node, and reports for each that answers how far its counters have risen. Another
-   * thread sends the requests, since there may be a thousand.
-   */
+  /** Reads every node, and reports for each that answers how far its counters have risen. */
   public CompletableFuture<Void> poll(Consumer<Map<String, Double>> rises) {
-    return CompletableFuture.supplyAsync(() -> ask(rises))
-        .thenCompose(CompletableFuture::allOf)
+    return CompletableFuture.allOf(
+            IntStream.range(0, target.members().size())
+                .mapToObj(
+                    node -> ask(node).thenAccept(page -> rises.accept(rise(node, page.text()))))
+                .toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null);
   }
 
-  private CompletableFuture<?>[] ask(Consumer<Map<String, Double>> rises) {
-    return IntStream.range(0, target.members().size())
-        .mapToObj(
-            node ->
-                target
-                    .sendTo(node, METRICS)
-                    .thenAccept(page -> rises.accept(rise(node, page.text()))))
-        .toArray(CompletableFuture<?>[]::new);
+  private CompletableFuture<Response> ask(int node) {
+    long delayMillis = SPREAD_MILLIS * (node - node % AT_ONCE) / target.members().size();
+    return CompletableFuture.supplyAsync(
+            () -> target.sendTo(node, METRICS),
+            CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS))
+        .thenCompose(call -> call);
   }
 
   private synchronized Map<String, Double> rise(int node, String page) {

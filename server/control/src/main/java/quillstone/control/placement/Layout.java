@@ -60,7 +60,8 @@ public final class Layout {
    * Places the shards in as many slices as a node should have copysets, each in a new order.
    *
    * <p>Copysets that overlap would tie a large cluster into one web, which no relay could cover a
-   * part of. So it is first cut into cells, and each places a range of the shards by itself.
+   * part of, and one node over a multiple of three would make all overlap. So it is first cut into
+   * cells, and each places a range of the shards by itself.
    */
   public static List<Copyset> place(int shardCount, List<Member> nodes, int copysetsPerNode) {
     if (nodes.size() < REPLICAS) {
@@ -68,7 +69,8 @@ public final class Layout {
     }
     var placed = new ArrayList<Copyset>();
     int nodesDone = 0;
-    for (List<Member> cell : copysetsPerNode == 1 ? List.of(nodes) : new Layout(nodes).cells()) {
+    boolean disjoint = copysetsPerNode == 1 && nodes.size() % REPLICAS == 0;
+    for (List<Member> cell : disjoint ? List.of(nodes) : new Layout(nodes).cells()) {
       int from = shardCount * nodesDone / nodes.size();
       nodesDone += cell.size();
       int to = shardCount * nodesDone / nodes.size();

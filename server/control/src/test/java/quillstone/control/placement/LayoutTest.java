@@ -38,6 +38,12 @@ class LayoutTest {
   }
 
   @ParameterizedTest(name = "{0} nodes")
+  @ValueSource(ints = {301, 302, 500, 950, 1000})
+  void aNodeOrTwoOverAMultipleOfThreeAddFewCopysets(int count) {
+    assertThat(Layout.place(1000, dataNodes(count, 10), 1)).hasSizeLessThan(count / 3 + 70);
+  }
+
+  @ParameterizedTest(name = "{0} nodes")
   @ValueSource(ints = {3, 4, 5, 6, 7, 8, 10, 11, 12, 17, 30, 100, 301, 1000})
   void replicasSpanTheRacksAndLoadIsEven(int count) {
     for (int racks : new int[] {1, 2, 3, 4, 5, 10, 40}) {

@@ -86,6 +86,9 @@ final class Hedger {
         peer,
         attempt.unbacked(),
         (queue, shards) -> {
+          if (router.awaitsRelays(queue, nowNanos)) {
+            return;
+          }
           if (queue.isRelayed() || !queue.allAre(State.SILENT, nowNanos)) {
             long graceNanos =
                 Math.min(PATIENCE_NANOS, queue.fellowsWaitNanos(peer, nowNanos) - LATE_NANOS);

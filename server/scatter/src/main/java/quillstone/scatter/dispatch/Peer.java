@@ -60,6 +60,7 @@ final class Peer {
   private Outlook outlook = Outlook.CLEAR;
   private long shardNanos;
   private int parallelism;
+  private boolean warming;
 
   Peer(NodeId node, Level level, boolean local) {
     this.node = node;
@@ -133,7 +134,8 @@ final class Peer {
     }
     long gapNanos =
         PROBE_SPACINGS * spacingNanos() * (isWorkingOff(2 * PATIENCE_NANOS, nowNanos) ? 2 : 1);
-    boolean due = !liveness.wasProbedWithin(Math.max(gapNanos, PATIENCE_NANOS), nowNanos);
+    long leastNanos = is(State.OUT_OF_REACH, nowNanos) ? RECENT_NANOS : PATIENCE_NANOS;
+    boolean due = !liveness.wasProbedWithin(Math.max(gapNanos, leastNanos), nowNanos);
     if (liveness.isSuspect() || liveness.wasProbedWithin(gapNanos, nowNanos)) {
       return due;
     }
@@ -143,8 +145,16 @@ final class Peer {
       return !liveness.wasHeardWithin(LATE_NANOS, nowNanos) || (due && ageNanos >= PATIENCE_NANOS);
     }
     // Any request cancels, and a busy asker soon has one for it anyway.
-    long quietNanos = calls.owesCancel() && outbox.isEmpty() ? RECENT_NANOS / 2 : KEEP_WARM_NANOS;
-    return !liveness.wasHeardWithin(quietNanos, nowNanos);
+    return warming
+        || (calls.owesCancel()
+            && outbox.isEmpty()
+            && !liveness.wasHeardWithin(RECENT_NANOS / 2, nowNanos));
+  }
+
+  /** Has it probed if it has long been unheard for want of a question, and returns whether so. */
+  boolean keepWarm(long nowNanos) {
+    warming = !liveness.isSuspect() && !liveness.wasHeardWithin(KEEP_WARM_NANOS, nowNanos);
+    return warming;
   }
 
   void sent(Call call, boolean probe, long nowNanos) {
@@ -155,6 +165,7 @@ final class Peer {
     }
     if (probe) {
       liveness.probed(call.id(), nowNanos);
+      warming = false;
     }
   }
 

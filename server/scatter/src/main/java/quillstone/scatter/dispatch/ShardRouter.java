@@ -13,6 +13,7 @@ import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.dispatch.Liveness.State;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardReply.Outlook;
 
@@ -26,6 +27,12 @@ final class ShardRouter {
   /** With less time left, a small repeat could not be repeated in turn. */
   private static final long LAST_CHANCE_NANOS = MILLISECONDS.toNanos(60);
 
+  /** Of many idle peers, a tick probes so many. That gets round 3,000 in time. */
+  private static final int WARMED_AT_ONCE = 32;
+
+  /** A cell's relays are bypassed once all have been silent for this much longer. */
+  private static final long BYPASS_NANOS = MILLISECONDS.toNanos(60);
+
   private final NodeId self;
   private final Level level;
   private final Loop loop;
@@ -34,6 +41,10 @@ final class ShardRouter {
   private final Map<Address, Peer> byAddress = new LinkedHashMap<>();
   private long ticks;
   private long passes;
+
+  /** What a relay has been asked for since the map last changed. */
+  private ShardSet relayed = ShardSet.EMPTY;
+
   private List<Peer> peers = List.of();
   private @Nullable Topology topology;
   private @Nullable ShardMap latest;
@@ -61,6 +72,12 @@ final class ShardRouter {
   }
 
   void enqueue(Gather gather, ShardSet shards, Reason reason, boolean byRelays) {
+    if (level == Level.RELAY && reason == Reason.FIRST && !relayed.containsAll(shards)) {
+      relayed = relayed.union(shards);
+      if (!topology().covers(shards)) {
+        change(maps.get());
+      }
+    }
     ShardSet unplaced =
         topology().divide(shards, byRelays, (queue, part) -> queue.add(gather, part, reason));
     if (!unplaced.isEmpty()) {
@@ -104,13 +121,19 @@ final class ShardRouter {
     }
     latest = map;
     if (!old.fits(map)) {
-      adopt(map);
-      for (ShardQueue queue : old.queues()) {
-        for (Attempt attempt : queue.takeAll()) {
-          enqueue(attempt.gather, attempt.asked, attempt.reason, queue.isRelayed());
-        }
-      }
+      change(map);
+      relayed = ShardSet.EMPTY;
     }
+  }
+
+  /**
+   * Whether all of a cell's relays have only just fallen silent. Then it is likelier that this
+   * asker is behind, and asking the cell's leaves itself would keep it so.
+   */
+  boolean awaitsRelays(ShardQueue queue, long nowNanos) {
+    return queue.isRelayed()
+        && queue.allAre(State.SILENT, nowNanos)
+        && !queue.allAre(State.SILENT, nowNanos - BYPASS_NANOS);
   }
 
   /** Notes that no replica is likely to answer for these shards at this tick. */
@@ -137,6 +160,7 @@ final class ShardRouter {
         drain(queue, nowNanos);
       }
     }
+    keepWarm(nowNanos);
     ticks++;
     passes++;
   }
@@ -176,12 +200,33 @@ final class ShardRouter {
 
   private boolean keepStranded(Attempt attempt, ShardQueue queue, long nowNanos) {
     Gather gather = attempt.gather;
+    if (awaitsRelays(queue, nowNanos)) {
+      return true;
+    }
     if (queue.isRelayed()) {
       enqueue(gather, attempt.asked, attempt.reason, false);
       return false;
     }
     strand(gather, attempt.asked, queue.mayRecover(attempt, remainingNanos(gather), nowNanos));
     return true;
+  }
+
+  /** A thousand probes at once would hold up an asker's own messages, until all seemed silent. */
+  private void keepWarm(long nowNanos) {
+    int left = peers.size() <= Topology.FEW_PEERS ? peers.size() : WARMED_AT_ONCE;
+    for (int i = 0; i < peers.size() && left > 0; i++) {
+      left -= peers.get(i).keepWarm(nowNanos) ? 1 : 0;
+    }
+  }
+
+  private void change(ShardMap map) {
+    Topology old = topology();
+    adopt(map);
+    for (ShardQueue queue : old.queues()) {
+      for (Attempt attempt : queue.takeAll()) {
+        enqueue(attempt.gather, attempt.asked, attempt.reason, queue.isRelayed());
+      }
+    }
   }
 
   private Topology adopt(ShardMap map) {
@@ -193,6 +238,7 @@ final class ShardRouter {
             map,
             self,
             level,
+            relayed,
             settings,
             (node, peerLevel) ->
                 byAddress.computeIfAbsent(

@@ -28,9 +28,13 @@ import quillstone.scatter.message.Level;
  * with relays one for each cell.
  *
  * <p>A cell is a run of copysets in the order of their first shards. Any relay can ask any node, so
- * no move of a replica can join two cells.
+ * no move of a replica can join two cells. But each queue costs its ticks time, so among many nodes
+ * it has only those of its own cell and of the shards that it has been asked for.
  */
 final class Topology {
+  /** An asker can keep track of so many at no cost to speak of, and probe all in one tick. */
+  static final int FEW_PEERS = 128;
+
   /** An asker then sends about 3,000 requests a second, until its ticks are long. */
   private static final long TICK_NANOS_PER_PEER = MICROSECONDS.toNanos(300);
 
@@ -51,11 +55,17 @@ final class Topology {
   /** With fewer, a stopped rack and one pause could leave a cell none. */
   private static final int MIN_RELAYS_PER_CELL = 3;
 
+  /** Cells are made smaller while each keeps this many relays, down to this many leaves. */
+  private static final int AMPLE_RELAYS_PER_CELL = 5;
+
+  private static final int SMALL_CELL_LEAVES = 16;
+
   /** A coordinator keeps to so many in a cell, so that each sees enough to know its leaves. */
   private static final int RELAYS_PER_COORDINATOR = 4;
 
   private final ShardMap map;
   private final ShardSet allShards;
+  private final ShardSet uncovered;
   private final Tier copysets;
   private final Tier cells;
   private final List<ShardQueue> queues = new ArrayList<>();
@@ -75,6 +85,7 @@ final class Topology {
       ShardMap map,
       NodeId self,
       Level level,
+      ShardSet relayed,
       ScatterSettings settings,
       BiFunction<NodeId, Level, Peer> peers,
       RandomGenerator random) {
@@ -87,40 +98,44 @@ final class Topology {
             .toList();
     long nodes = sorted.stream().flatMap(set -> set.nodes().stream()).distinct().count();
     leaves = (int) Math.ceilDiv(nodes, 3);
-    List<NodeId> relays = level == Level.COORDINATOR ? withRole(map, Role.RELAY) : List.of();
+    List<NodeId> relays = withRole(map, Role.RELAY);
     List<NodeId> coordinators = withRole(map, Role.COORDINATOR);
-    int count =
-        Math.min(
-            Math.min(sorted.size(), settings.cells(leaves)),
-            Math.max(Math.min(1, relays.size()), relays.size() / MIN_RELAYS_PER_CELL));
-    int asked = count > 0 ? count : leaves;
-    int askedAtOnce = level == Level.RELAY ? Math.min(asked, settings.cellLeaves()) : asked;
+    int count = Math.min(sorted.size(), cellCount(leaves, relays.size(), settings));
+    int asked = level == Level.COORDINATOR && count > 0 ? count : leaves;
+    int askedAtOnce = level == Level.RELAY ? Math.ceilDiv(leaves, Math.max(1, count)) : asked;
     tickNanos =
         settings.tickNanos() != ScatterSettings.AUTOMATIC
             ? settings.tickNanos()
             : automaticTickNanos(asked, askedAtOnce, coordinators.size());
 
-    int allRelays = withRole(map, Role.RELAY).size();
     int askers =
-        allRelays == 0
+        count == 0
             ? coordinators.size()
-            : Math.min(
-                allRelays / Math.max(1, settings.cells(leaves)),
-                RELAYS_PER_COORDINATOR * coordinators.size());
+            : Math.min(relays.size() / count, RELAYS_PER_COORDINATOR * coordinators.size());
     // At worst it is skipped at two ticks of three, as it is while its fellows take their turns.
     long spacingNanos = Math.min(SPACING_NANOS_PER_ASKER * askers, 5 * tickNanos / 2);
     LongSupplier batchNanos = () -> Math.max(tickNanos, settings.beat().periodNanos());
     var ofCopysets = new ArrayList<ShardQueue>();
+    ShardSet wanted = level == Level.RELAY && nodes > FEW_PEERS ? relayed : allShards;
+    for (int cell = 0; cell < count; cell++) {
+      if (share(relays, cell, count).contains(self)) {
+        wanted = wanted.union(ShardSet.unionOf(share(sorted, cell, count), Copyset::shards));
+      }
+    }
     for (Copyset copyset : sorted) {
+      if (!copyset.shards().intersects(wanted)) {
+        continue;
+      }
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
       replicas.forEach(peer -> peer.setSpacing(spacingNanos));
       ofCopysets.add(
           new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), batchNanos));
     }
     copysets = new Tier(ofCopysets);
+    uncovered = allShards.minus(ShardSet.unionOf(ofCopysets, ShardQueue::shards));
     samplers.put(allShards, new ShardSampler(copysets.queues, allShards, random));
     var ofCells = new ArrayList<ShardQueue>();
-    for (int cell = 0; cell < count; cell++) {
+    for (int cell = 0; cell < count && level == Level.COORDINATOR; cell++) {
       var offered = new ArrayList<>(share(relays, cell, count));
       Collections.rotate(offered, -coordinators.indexOf(self) * RELAYS_PER_COORDINATOR);
       List<Peer> own =
@@ -139,6 +154,11 @@ final class Topology {
   /** Whether the other map needs the same queues, as it does after a restart or a mark. */
   boolean fits(ShardMap other) {
     return map.copysets().equals(other.copysets()) && map.members().equals(other.members());
+  }
+
+  /** Whether each of these shards has a queue, if it is placed at all. */
+  boolean covers(ShardSet shards) {
+    return !uncovered.intersects(shards);
   }
 
   ShardSet allShards() {
@@ -212,6 +232,13 @@ final class Topology {
       }
     }
     return left;
+  }
+
+  /** A relay of a smaller cell sends fewer messages, and its leaves hear from fewer relays. */
+  private static int cellCount(int leaves, int relays, ScatterSettings settings) {
+    int ample = Math.min(relays / AMPLE_RELAYS_PER_CELL, leaves / SMALL_CELL_LEAVES);
+    int most = Math.max(Math.min(1, relays), relays / MIN_RELAYS_PER_CELL);
+    return Math.min(most, Math.max(ample, settings.cells(leaves)));
   }
 
   /** Spares askers and leaves up to a long tick, and past it only an asker's network. */
