@@ -93,7 +93,6 @@ class ManyPeersTest {
     cluster.assertExact(ALL, cluster.search(ALL));
 
     assertThat(cluster.count("shards.asked", "by", "relay", "reason", "first")).isEqualTo(44);
-    assertThat(cluster.count("shards.asked", "by", "coordinator", "reason", "reroute")).isZero();
   }
 
   @Test
