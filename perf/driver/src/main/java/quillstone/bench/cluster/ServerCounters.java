@@ -50,10 +50,10 @@ public final class ServerCounters {
 
   private CompletableFuture<Response> ask(int node) {
     long delayMillis = SPREAD_MILLIS * (node - node % AT_ONCE) / target.members().size();
-    return CompletableFuture.supplyAsync(
-            () -> target.sendTo(node, METRICS),
-            CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS))
-        .thenCompose(call -> call);
+    return CompletableFuture.completedFuture(node)
+        .thenComposeAsync(
+            each -> target.sendTo(each, METRICS),
+            CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS));
   }
 
   private synchronized Map<String, Double> rise(int node, String page) {
