@@ -231,6 +231,25 @@ class BallotRulesTest {
     assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Unknown.class);
   }
 
+  /** Only B and C know that the put has overtaken it, and neither is asked to store it. */
+  @Test
+  void norACreationThatAPutOvertookAtItsPredecessor() {
+    Write slow = script.put().onCondition(new Condition.Absent());
+    Fabric.Rule lost = fabric.drop(carrying(slow));
+    var answer = script.client(X).write(List.of(slow), 10 * SECONDS);
+    script.await(() -> lost.count() > 0);
+    Fabric.Rule unasked = fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)));
+    fabric.drop(sentBy(Y).and(to(A)));
+    assertThat(script.world.await(script.begin(Y, script.put())))
+        .matches(put -> put instanceof Outcome.Written written && !written.wasLive());
+    move(C, D);
+    fabric.drop(sentBy(X).and(to(B)));
+
+    List.of(lost, unasked).forEach(Fabric.Rule::lift);
+
+    assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Unknown.class);
+  }
+
   @ParameterizedTest(name = "clocks forgotten: {0}")
   @ValueSource(booleans = {false, true})
   void aPutThatGot500DoesNotReplaceALaterUpdate(boolean forgotten) {

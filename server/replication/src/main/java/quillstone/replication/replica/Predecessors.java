@@ -1,5 +1,7 @@
 package quillstone.replication.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +68,16 @@ final class Predecessors {
     ask(recall.keys(), own, scope);
     return new Reply.Recalled(
         own.stream()
-            .filter(claim -> promises.recallsNoRival(recall.keys().get(claim.place()), claim))
+            .filter(claim -> recallsNoRival(recall.keys().get(claim.place()), claim))
             .toList());
+  }
+
+  /**
+   * Invariant: a successor that confirms the write counts as a witness that none has overtaken it.
+   * A plain write may have, which claims no ballot.
+   */
+  private boolean recallsNoRival(Key key, Claim claim) {
+    return promises.recallsNoRival(key, claim)
+        && local.existence.recallsNoRival(key, requireNonNull(claim.renewal()).sent());
   }
 }

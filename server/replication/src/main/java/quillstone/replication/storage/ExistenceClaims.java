@@ -381,8 +381,7 @@ public final class ExistenceClaims {
       var overtaken = new ArrayList<Overtaken>();
       for (Accepted each : accepted) {
         List<Entry> rivals = stored(each.entry, each.version);
-        if (!each.entry.claimed
-            && each.entry.stamp.compareTo(memoryOf(each.entry.key).floor) <= 0) {
+        if (mayHaveForgottenRivalsOf(each.entry)) {
           overtaken.add(new Overtaken(each.entry.stamp, Overtaken.Rival.SENT, true, false));
         } else if (each.entry.isUnseen() || !rivals.isEmpty()) {
           overtaken.add(report(each.entry, rivals));
@@ -395,6 +394,21 @@ public final class ExistenceClaims {
       forgetEnded();
       return overtaken;
     };
+  }
+
+  /** Whether it would name no rival, if it were to store that version now. */
+  public boolean recallsNoRival(Key key, Version version) {
+    Entry own =
+        entriesOf(key).stream()
+            .filter(entry -> entry.stamp.equals(version.stamp()))
+            .findFirst()
+            .orElseGet(() -> new Entry(key, version.stamp(), Rank.of(version), null));
+    return !mayHaveForgottenRivalsOf(own)
+        && entriesOf(key).stream().noneMatch(other -> other.overtook(own, version));
+  }
+
+  private boolean mayHaveForgottenRivalsOf(Entry own) {
+    return !own.claimed && own.stamp.compareTo(memoryOf(own.key).floor) <= 0;
   }
 
   /** A write that has come ahead of its rival may yet be void. Any other is there to be read. */
