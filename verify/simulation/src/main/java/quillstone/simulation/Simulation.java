@@ -27,15 +27,24 @@ public final class Simulation {
 
   private static final long SERVICE_PATIENCE_NANOS = 1_800 * MILLIS;
   private static final long RETRY_NANOS = 200 * MILLIS;
+  private static final long LONGEST_BEAT_NANOS = 20 * MILLIS;
 
   private final Scale scale;
+  private final long beatNanos;
   private final World world;
   private final Dice dice;
 
   public Simulation(long seed, Scale scale) {
-    this.scale = scale;
     world = new World(seed);
     dice = new Dice(world.random());
+    beatNanos = scale == Scale.BEAT ? LONGEST_BEAT_NANOS >> dice.below(4) : 0;
+    this.scale = scale == Scale.BEAT ? drawScale() : scale;
+  }
+
+  private Scale drawScale() {
+    return dice.oneIn(100)
+        ? Scale.WIDE
+        : dice.oneOf(Scale.SMALL, Scale.SMALL, Scale.CONDITIONS, Scale.ERASURE);
   }
 
   public World world() {
@@ -51,7 +60,7 @@ public final class Simulation {
   public void run() {
     Weather weather = scale == Scale.OVERRIDE ? Weather.DISASTER : drawWeather();
     Shape small = Shape.random(dice, weather == Weather.ONE_BAD_NODE);
-    Shape shape = scale == Scale.WIDE ? small.widened(dice) : small;
+    Shape shape = (scale == Scale.WIDE ? small.widened(dice) : small).withBeat(beatNanos);
     world.trace(shape::toString);
     world.fabric().setThroughCodecs(dice.oneIn(10));
     var cluster = new SimCluster(world, shape, scale == Scale.RESTORE);

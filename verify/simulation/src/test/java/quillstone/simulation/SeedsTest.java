@@ -18,7 +18,8 @@ class SeedsTest {
     "RESTORE, 500",
     "COLLECTIONS, 100",
     "OVERRIDE, 500",
-    "CONDITIONS, 1000"
+    "CONDITIONS, 1000",
+    "BEAT, 500"
   })
   void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
     requireEveryPromise(scale, 0, seeds);
@@ -74,7 +75,8 @@ class SeedsTest {
     "RESTORE, 10",
     "COLLECTIONS, 5",
     "OVERRIDE, 20",
-    "CONDITIONS, 10"
+    "CONDITIONS, 10",
+    "BEAT, 10"
   })
   void theSeedsOfTheOtherScalesReplayToo(Scale scale, int seeds) {
     for (long seed = 0; seed < seeds; seed++) {

@@ -68,7 +68,7 @@ public final class Workload {
     int count =
         switch (scale) {
           case WIDE -> WIDE_IDS;
-          case SMALL, RESTORE -> dice.oneOf(1, 2, 4, 8, 12);
+          case SMALL, RESTORE, BEAT -> dice.oneOf(1, 2, 4, 8, 12);
           case ERASURE, COLLECTIONS -> dice.oneOf(4, 8, 12);
           case OVERRIDE -> dice.oneOf(2, 4, 12);
           case CONDITIONS -> dice.oneOf(1, 1, 2, 4);
@@ -215,8 +215,11 @@ public final class Workload {
     }
   }
 
+  /** No timeout that is shorter than a beat is promised. */
   private long timeoutNanos(Client client) {
-    return mustServe.test(client.node().id()) ? FULL_TIMEOUT_NANOS : dice.nanos(timeout);
+    return mustServe.test(client.node().id())
+        ? FULL_TIMEOUT_NANOS
+        : Math.max(dice.nanos(timeout), cluster.shape().scatter().beat().periodNanos());
   }
 
   private <T> void demand(Client client, CompletableFuture<T> answer, Predicate<T> served) {

@@ -19,5 +19,8 @@ public enum Scale {
    */
   OVERRIDE,
   /** Small, with creations, compare-and-sets and equal external versions that race. */
-  CONDITIONS
+  CONDITIONS,
+
+  /** One of the others, whose coordinators take their requests on a beat. */
+  BEAT
 }

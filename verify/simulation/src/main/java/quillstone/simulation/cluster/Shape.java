@@ -12,6 +12,7 @@ import quillstone.model.cluster.Role;
 import quillstone.replication.ReplicationSettings;
 import quillstone.scatter.ScatterSettings;
 import quillstone.simulation.Dice;
+import quillstone.testkit.world.FixedBeat;
 
 /**
  * A cluster's nodes and settings.
@@ -89,6 +90,17 @@ public record Shape(
     boolean relayed = dice.oneOf(true, false);
     return new Shape(all, WIDE_NODES, dice.oneOf(20, 60), replication, control, scatter)
         .withRelaysIf(relayed, 5);
+  }
+
+  /** Has the coordinators take their requests at multiples of the period. */
+  public Shape withBeat(long periodNanos) {
+    return new Shape(
+        members,
+        founders,
+        shards,
+        replication,
+        control,
+        scatter.withBeat(FixedBeat.of(periodNanos)));
   }
 
   /** Makes every data node a relay too, with cells of this many leaves. */
