@@ -25,13 +25,18 @@ import quillstone.replication.storage.AcknowledgedVersions;
  */
 final class AcknowledgementNotices {
   /** So a group gets at most 50 messages a second from a coordinator, of 10 bytes a write. */
-  private static final long LINGER_NANOS = MILLISECONDS.toNanos(20);
+  private static final long LEAST_GAP_NANOS = MILLISECONDS.toNanos(20);
+
+  /** On a beat the next writes start by then, and their packets carry the notices for nothing. */
+  private static final long LINGER_NANOS = MILLISECONDS.toNanos(40);
 
   private final Loop loop;
   private final Placement placement;
   private final Exchanges exchanges;
   private final BooleanSupplier understood;
   private Map<Key, Long> waiting = new LinkedHashMap<>();
+  private Loop.Timer linger = () -> {};
+  private long flushedNanos;
 
   /** Sends nothing unless every node has {@code understood} such notices. */
   AcknowledgementNotices(
@@ -40,6 +45,7 @@ final class AcknowledgementNotices {
     this.placement = placement;
     this.exchanges = exchanges;
     this.understood = understood;
+    flushedNanos = loop.nanos();
   }
 
   /** Takes a write that is settled and decided, and its group as it was in that view. */
@@ -48,21 +54,24 @@ final class AcknowledgementNotices {
       return;
     }
     if (waiting.isEmpty()) {
-      loop.schedule(LINGER_NANOS, this::flush);
+      linger = loop.schedule(LINGER_NANOS, this::flush);
     }
     waiting.put(
         write.key(),
         AcknowledgedVersions.fingerprintOf(write.key(), write.version(), group.epoch()));
   }
 
-  /** Has the replicas hear of these ids before they are asked for them. */
+  /** Has the replicas hear of these ids before they are asked for them, and of any that are due. */
   void sendAheadOf(List<Key> read) {
-    if (read.stream().anyMatch(waiting::containsKey)) {
+    boolean due = loop.nanos() - flushedNanos >= LEAST_GAP_NANOS;
+    if (!waiting.isEmpty() && (due || read.stream().anyMatch(waiting::containsKey))) {
       flush();
     }
   }
 
   private void flush() {
+    linger.cancel();
+    flushedNanos = loop.nanos();
     Map<Key, Long> ready = waiting;
     waiting = new LinkedHashMap<>();
     if (!understood.getAsBoolean()) {
