@@ -55,13 +55,19 @@ final class Call {
 
   /** An attempt that is not wanted never is again. */
   void prune() {
-    var wanted = new ArrayList<Attempt>(0);
-    for (int i = 0; i < open.size(); i++) {
-      if (open.get(i).isWanted()) {
-        wanted.add(open.get(i));
+    List<Attempt> all = open;
+    int first = 0;
+    while (first < all.size() && all.get(first).isWanted()) {
+      first++;
+    }
+    if (first < all.size()) {
+      open = new ArrayList<>(all.size() - 1);
+      for (int i = 0; i < all.size(); i++) {
+        if (i < first || (i > first && all.get(i).isWanted())) {
+          open.add(all.get(i));
+        }
       }
     }
-    open = wanted;
   }
 
   /** The pieces of one task take turns at a leaf, so each stands for all of them. */

@@ -44,15 +44,33 @@ final class EncodedHits extends AbstractList<Hit> implements RandomAccess {
   /** They may prove malformed only now. */
   List<Hit> decoded() {
     if (decoded == null) {
-      var in = new WireReader(ByteBuffer.wrap(bytes, offset, length));
       var hits = new ArrayList<Hit>(count);
-      for (int i = 0; i < count; i++) {
-        hits.add(HIT.read(in));
+      for (var reader = new Reader(); reader.hit != null; reader.advance()) {
+        hits.add(reader.hit);
       }
-      in.expectEnd();
       decoded = hits;
     }
     return decoded;
+  }
+
+  /** Decodes one hit at a time. */
+  final class Reader {
+    private final WireReader in = new WireReader(ByteBuffer.wrap(bytes, offset, length));
+    private int left = count;
+
+    /** Null after the last. */
+    @Nullable Hit hit;
+
+    Reader() {
+      advance();
+    }
+
+    void advance() {
+      hit = left == 0 ? null : HIT.read(in);
+      if (hit != null && --left == 0) {
+        in.expectEnd();
+      }
+    }
   }
 
   @Override

@@ -107,7 +107,7 @@ public final class PartMerger {
       return;
     }
     try {
-      List<Hit> hits = pendingHits.takeBest(limitByScore);
+      List<Hit> hits = pendingHits.takeBest(limitByScore, bar.score());
       adopt(
           Finding.merge(
               task, finding, new Finding.Ranked(hits, pendingTotal, pendingExact, List.of())));

@@ -1,15 +1,21 @@
 package quillstone.scatter.message;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.util.NumericUtils;
+import java.util.PriorityQueue;
 import quillstone.model.search.Hit;
 import quillstone.model.search.HitOrder;
 
 /** Lists of hits in order of score, of which only those that can win are ever decoded. */
 final class PendingHits {
   private static final HitOrder BY_SCORE = new HitOrder(List.of());
+  private static final Comparator<EncodedHits.Reader> BY_NEXT_HIT =
+      (a, b) -> BY_SCORE.compare(next(a), next(b));
+  private static final Comparator<EncodedHits> BY_FIRST_SCORE =
+      (a, b) -> Float.compare(a.firstScore(), b.firstScore());
 
   /** Of messages, which the queries of a tick share. A hundred usual ones take half of it. */
   private static final long MOST_HELD_BYTES = 1 << 20;
@@ -33,37 +39,33 @@ final class PendingHits {
     return heldBytes <= MOST_HELD_BYTES && lists.add(encoded);
   }
 
-  /** Returns the best of all, in order, and forgets the rest. */
-  List<Hit> takeBest(int limit) {
-    long[] order = new long[lists.size()];
-    for (int i = 0; i < order.length; i++) {
-      order[i] =
-          (long) NumericUtils.floatToSortableInt(lists.get(i).firstScore()) << Integer.SIZE | i;
-    }
-    Arrays.sort(order);
+  /** Returns the best of all that reach the bar, in order, and forgets the rest. */
+  List<Hit> takeBest(int limit, float bar) {
+    lists.sort(BY_FIRST_SCORE);
     var best = new ArrayList<Hit>();
-    for (int i = order.length - 1; i >= 0; i--) {
-      EncodedHits next = lists.get((int) order[i]);
-      if (best.size() == limit && next.firstScore() < best.getLast().score()) {
+    var begun = new PriorityQueue<EncodedHits.Reader>(BY_NEXT_HIT);
+    while (best.size() < limit) {
+      // A list is begun only once its first hit could be the next.
+      while (!lists.isEmpty()
+          && (begun.isEmpty() || lists.getLast().firstScore() >= next(begun.peek()).score())) {
+        begun.add(lists.removeLast().new Reader());
+      }
+      EncodedHits.Reader reader = begun.poll();
+      if (reader == null || (bar > 0 && next(reader).score() < bar)) {
         break;
       }
-      mergeInto(best, next.decoded(), limit);
+      best.add(next(reader));
+      reader.advance();
+      if (reader.hit != null) {
+        begun.add(reader);
+      }
     }
     lists.clear();
     heldBytes = 0;
     return best;
   }
 
-  /** From the back, where later lists mostly belong. */
-  private static void mergeInto(List<Hit> best, List<Hit> more, int limit) {
-    int old = best.size() - 1;
-    more.forEach(best::add);
-    for (int added = more.size() - 1, to = best.size() - 1; added >= 0; to--) {
-      boolean oldIsWorse = old >= 0 && BY_SCORE.compare(best.get(old), more.get(added)) > 0;
-      best.set(to, oldIsWorse ? best.get(old--) : more.get(added--));
-    }
-    while (best.size() > limit) {
-      best.removeLast();
-    }
+  private static Hit next(EncodedHits.Reader reader) {
+    return requireNonNull(reader.hit);
   }
 }
