@@ -4,6 +4,7 @@ import io.netty.util.HashedWheelTimer;
 import io.netty.util.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,10 @@ public final class FaultySearcher implements ShardSearcher {
   public static final int DRILLED_JOBS = 30_000;
 
   private static final int JOBS_PER_DRILL = 100;
-  private static final long DRILL_MILLIS = 20;
+
+  /** The wheel, once started, would tick for the rest of the node's life. */
+  private static final Executor AFTER_DRILL =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run);
 
   /** A job with so much time left is in time even if no other replica can take its hedge. */
   private static final long DRILL_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
@@ -54,11 +58,13 @@ public final class FaultySearcher implements ShardSearcher {
     List<? extends Job> slowed = jobs;
     for (Fault fault : faults.active()) {
       if (fault instanceof Fault.SlowShards slow) {
-        slowed = split(slowed, slow.delayMillis(), job -> drawSlow(job, slow.share()));
+        Executor later =
+            task -> timer.newTimeout(_ -> task.run(), slow.delayMillis(), TimeUnit.MILLISECONDS);
+        slowed = split(slowed, later, job -> drawSlow(job, slow.share()));
       }
     }
     if (drillJobsLeft.get() > 0) {
-      slowed = split(slowed, DRILL_MILLIS, this::drawDrilled);
+      slowed = split(slowed, AFTER_DRILL, this::drawDrilled);
     }
     searcher.search(slowed);
   }
@@ -80,9 +86,8 @@ public final class FaultySearcher implements ShardSearcher {
         : ShardSet.EMPTY;
   }
 
-  private List<Job> split(
-      List<? extends Job> jobs, long delayMillis, Function<Job, ShardSet> draw) {
-    Executor later = task -> timer.newTimeout(_ -> task.run(), delayMillis, TimeUnit.MILLISECONDS);
+  private static List<Job> split(
+      List<? extends Job> jobs, Executor later, Function<Job, ShardSet> draw) {
     var parts = new ArrayList<Job>(2 * jobs.size());
     for (Job job : jobs) {
       ShardSet late = draw.apply(job);

@@ -10,6 +10,7 @@ import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class BeatReader implements IoHandler {
   private final SocketBeat beat;
   private final EventExecutor loop;
   private final IoHandler sockets;
+  private final AtomicReference<@Nullable ThreadLoop> willWake = new AtomicReference<>();
   private volatile @Nullable Thread resting;
 
   /** Null while there is no beat. */
@@ -133,10 +135,18 @@ final class BeatReader implements IoHandler {
   @Override
   public void wakeup() {
     Thread thread = resting;
-    if (thread != null) {
-      LockSupport.unpark(thread);
-    } else {
+    ThreadLoop giver = ThreadLoop.current();
+    if (thread == null) {
       sockets.wakeup();
+    } else if (giver == null) {
+      LockSupport.unpark(thread);
+    } else if (!giver.equals(willWake.getAndSet(giver))) {
+      // The giver's round may bring dozens of answers, and this would wake and rest for each.
+      giver.execute(
+          () -> {
+            willWake.set(null);
+            LockSupport.unpark(thread);
+          });
     }
   }
 
