@@ -35,6 +35,12 @@ final class ColdStart {
    */
   private static final int MOST_SECONDS = 300;
 
+  /**
+   * The shares below are of so many cores at most. Askers avoid a cold node, so one of many cores
+   * never fills them, however much the cluster will need it once the next node stops.
+   */
+  private static final int MOST_CORES = 2;
+
   /** Of its cores. With more to spare, it can take over from the next node as it is. */
   private static final double BUSY_SHARE = 0.6;
 
@@ -66,7 +72,7 @@ final class ColdStart {
   private volatile boolean cold;
 
   ColdStart(int cores) {
-    this.cores = cores;
+    this.cores = Math.min(cores, MOST_CORES);
   }
 
   /** It has a thread of its own until the node is warm. */

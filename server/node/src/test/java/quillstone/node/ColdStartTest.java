@@ -9,7 +9,7 @@ import quillstone.node.ColdStart.Totals;
 class ColdStartTest {
   private static final long SECOND = 1_000_000_000;
 
-  private final ColdStart start = new ColdStart(1);
+  private ColdStart start = new ColdStart(1);
   private Totals totals = new Totals(0, 0, 0, 0, 0);
   private boolean ready;
 
@@ -26,6 +26,17 @@ class ColdStartTest {
     assertThat(pass(90, 1, 1, 100)).isEqualTo(90);
     assertThat(pass(10, 0.8, 0.2, 100)).isLessThan(5);
     assertThat(pass(90, 1, 1, 100)).isZero();
+  }
+
+  @Test
+  void soItIsOnManyCoresOfWhichTheAskersLeaveMostIdle() {
+    start = new ColdStart(8);
+    ready = false;
+    pass(20, 2.5, 1.5, 0);
+    ready = true;
+
+    assertThat(pass(30, 2.5, 1.5, 200)).isEqualTo(30);
+    assertThat(pass(20, 1.2, 0.2, 200)).isLessThan(10);
   }
 
   @Test
