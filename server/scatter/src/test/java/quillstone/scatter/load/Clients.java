@@ -118,7 +118,7 @@ final class Clients {
 
   /** Words that no document holds need no floor, and so no pilot. */
   private Statistics statistics(List<Query> words) {
-    return cluster.hosts.noisy()
+    return cluster.hosts.needFloors()
         ? new Statistics(Map.of(), Map.of((Query.Term) words.getFirst(), 1_000_000L))
         : Statistics.NONE;
   }

@@ -12,18 +12,19 @@ import quillstone.testkit.world.World;
  * The machines beneath a simulated cluster.
  *
  * @param jobNanos what a search costs a leaf beside its shards
- * @param noisy whether machines stall, a search costs more without a floor, and the HTTP layer
- *     keeps its real margin
+ * @param pieceNanos what it costs more if some of its shards are slow, and are searched apart
+ * @param costWithoutFloor how many times as much it costs if it has no floor
+ * @param noisy whether machines stall, and the HTTP layer keeps its real margin
  * @param relays how many machines are only relays
  */
-record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
+record Hosts(Cost asker, Cost leaf, long jobNanos, long pieceNanos, int costWithoutFloor, boolean noisy, int relays) {
   /** The processor time for a message, in or out, and for each of its items. */
   record Cost(long messageNanos, long itemNanos) {}
 
   private static final Cost PLAIN =
       new Cost(Long.getLong("messageMicros", 20) * MICROS, Long.getLong("itemNanos", 2 * MICROS));
 
-  static final Hosts QUIET = new Hosts(PLAIN, PLAIN, 10 * MICROS, false, 0);
+  static final Hosts QUIET = new Hosts(PLAIN, PLAIN, 10 * MICROS, 0, 1, false, 0);
 
   private static final Delay STEAL = Delay.anyScale(MILLIS / 2, 20 * MILLIS);
   private static final double MEAN_STEAL_NANOS = 5.3 * MILLIS;
@@ -39,8 +40,26 @@ record Hosts(Cost asker, Cost leaf, long jobNanos, boolean noisy, int relays) {
         new Cost(32 * MICROS, weight * askerItemNanos),
         new Cost(200 * MICROS, weight * jobNanos * 2 / 5),
         weight * jobNanos,
+        0,
+        3,
         true,
         relays);
+  }
+
+  /** The machines of journal/runs/yardstick.md. */
+  static Hosts yardstick(int weight) {
+    return new Hosts(
+        new Cost(32 * MICROS, weight * 750L),
+        new Cost(40 * MICROS, weight * 4 * MICROS),
+        weight * 125 * MICROS,
+        weight * 90 * MICROS,
+        1,
+        true,
+        0);
+  }
+
+  boolean needFloors() {
+    return costWithoutFloor > 1;
   }
 
   Delay latency() {

@@ -35,7 +35,6 @@ final class ModelNode implements ShardSearcher, Prover {
   /** What a stale replica adds to the total. */
   private static final long STALE_MATCHES = 1_000_000;
 
-  private static final int COST_WITHOUT_FLOOR = 3;
   private static final Hit HIT = new Hit(0, "filing", 1, 1, List.of(), new byte[0], Map.of());
 
   private static final long TERM_NANOS = 2 * MICROS;
@@ -188,7 +187,7 @@ final class ModelNode implements ShardSearcher, Prover {
     }
     double cost = Math.min(SLICE_COST, cost(job)) * loop.random().nextDouble(0.7, 1.3);
     long nanos = hosts.jobNanos() + (long) (cost * job.shards().size() * shape.shardNanos());
-    return hosts.noisy() && lacksFloor(job) ? COST_WITHOUT_FLOOR * nanos : nanos;
+    return lacksFloor(job) ? hosts.costWithoutFloor() * nanos : nanos;
   }
 
   private static boolean lacksFloor(Job job) {
@@ -202,7 +201,7 @@ final class ModelNode implements ShardSearcher, Prover {
         rank.floor().equals(ScoreFloor.NONE)
             ? limit
             : Math.min(limit, Math.ceilDiv(2 * limit * shards, Shape.SHARDS));
-    return hosts.noisy() ? Collections.nCopies(count, HIT) : List.of();
+    return hosts.needFloors() ? Collections.nCopies(count, HIT) : List.of();
   }
 
   private static double cost(Job job) {
@@ -212,7 +211,7 @@ final class ModelNode implements ShardSearcher, Prover {
   /** Words that no document holds need no pilot. */
   private Map<Query.Term, Long> holders(Task.Measure measure) {
     var holders = new LinkedHashMap<Query.Term, Long>();
-    if (hosts.noisy()) {
+    if (hosts.needFloors()) {
       measure.terms().forEach(term -> holders.put(term, 1L));
     }
     return holders;
@@ -227,6 +226,10 @@ final class ModelNode implements ShardSearcher, Prover {
       ShardSet slow = drawSlow(job.shards());
       answer(job, job.shards().minus(slow), extraMatches);
       if (!slow.isEmpty()) {
+        if (hosts.pieceNanos() > 0 && !slow.equals(job.shards())) {
+          job.spent(ShardSet.EMPTY, (long) (slowness * hosts.pieceNanos()));
+          charge(hosts.pieceNanos());
+        }
         loop.schedule(slowNanos, () -> answer(job, slow, extraMatches));
       }
     }
