@@ -47,7 +47,11 @@ final class Peer {
   final Trials trials = new Trials();
 
   /** Of the queues that it serves, those with work that this tick has yet to route. */
-  int laterQueues;
+  boolean covers;
+  double lead, extra;
+  long told, toldAt;
+  double backlog(long now) { return Math.max(0, told - T.FADE * (now - toldAt)); }
+  long givenNanos;
 
   private final Stopwatch sinceQueueTold = new Stopwatch();
   private final Stopwatch sinceSent = new Stopwatch();
@@ -161,6 +165,7 @@ final class Peer {
     calls.sent(call);
     if (!call.attempts().isEmpty()) {
       sinceSent.restart(nowNanos);
+      givenNanos += costNanos(call.queuedShards) / Math.max(1, parallelism);
       liveness.gotWork(nowNanos);
     }
     if (probe) {
@@ -171,6 +176,7 @@ final class Peer {
 
   void heard(ShardReply reply, long nowNanos) {
     liveness.heard(reply.call(), nowNanos);
+    told = 1000 * reply.queueMicros(); toldAt = nowNanos;
     shardNanos = reply.shardNanos();
     parallelism = reply.parallelism();
     outlook = requireNonNullElse(reply.outlook(), Outlook.CLEAR);

@@ -19,7 +19,7 @@ final class ShardQueue {
   /**
    * A job that needs this long on average is too long for one thread: the dearest need 20 times.
    */
-  static final long LONG_JOB_NANOS = MILLISECONDS.toNanos(3);
+  static final long LONG_JOB_NANOS = T.W * MILLISECONDS.toNanos(3);
 
   /**
    * A message is full with work for its peer's share of this time, and the next peer gets one too.
@@ -317,7 +317,7 @@ final class ShardQueue {
     }
     long fullNanos =
         Math.max(FULL_NANOS, FULL_TICKS * (batchNanos.getAsLong() - FULL_NANOS)) / peers.size();
-    long slowerNanos = hasSmallJobs ? 2 * MESSAGE_NANOS : MESSAGE_NANOS;
+    long slowerNanos = hasSmallJobs ? T.SLOWER : MESSAGE_NANOS;
     return (int) Math.ceil(Math.min(fullNanos / ownNanos, slowerNanos / (ownNanos - leastNanos)));
   }
 
@@ -349,7 +349,7 @@ final class ShardQueue {
   }
 
   /** One that has not answered its probe may have stopped. */
-  private static long lateNanos(Peer peer, long nowNanos) {
+  static long lateNanos(Peer peer, long nowNanos) {
     long waitNanos = peer.wait.isLate(nowNanos) ? peer.wait.nanos(nowNanos) - LATE_NANOS : 0;
     return waitNanos + peer.restNanos(nowNanos) + (peer.liveness.isSuspect() ? PATIENCE_NANOS : 0);
   }
@@ -358,9 +358,11 @@ final class ShardQueue {
   private long backlogNanos(Peer peer) {
     int unsent = peer.outbox.shardCount();
     boolean shares = unsent > 0 && unsent < messageShards(peer);
-    long jobNanos =
-        hasSmallJobs ? SMALL_JOBS_NANOS - SHARER_NANOS * Math.min(2, peer.laterQueues) : 0;
-    long messageNanos = shares ? 0 : jobNanos + (peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS);
+    long messageNanos = shares ? 0 : peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
+    if (hasSmallJobs) {
+      boolean room = unsent < messageShards(peer);
+      return (long) peer.extra + (room && (peer.covers || shares) ? 0 : T.CREDIT) + messageNanos + (long) (T.OWN * peer.costNanos(peer.calls.queuedShards()) + T.UNSENT * peer.costNanos(unsent));
+    }
     int queued = peer.calls.queuedShards() + unsent;
     return peer.costNanos(queued) + queued + messageNanos;
   }
@@ -378,6 +380,10 @@ final class ShardQueue {
     boolean marked =
         !isRelayed() && attempt.gather.evidence().doubts(peer.node).intersects(attempt.asked);
     return nanos + (marked ? WORST_NANOS : 0);
+  }
+
+  long standingRiskNanos(Peer peer) {
+    return budget.isOverdrawn(peers.indexOf(peer)) ? 2 * PATIENCE_NANOS : 0;
   }
 
   private static boolean isFellow(Peer peer, Peer of, long nowNanos) {

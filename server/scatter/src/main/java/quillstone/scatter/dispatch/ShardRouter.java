@@ -148,15 +148,9 @@ final class ShardRouter {
   /** Ends a tick's routing. */
   void assign(long nowNanos) {
     topology().shuffle(loop.random());
+    topology().cover.choose(loop.random(), nowNanos);
     for (ShardQueue queue : topology().queues()) {
       if (!queue.isEmpty()) {
-        queue.peers().forEach(peer -> peer.laterQueues++);
-      }
-    }
-    for (ShardQueue queue : topology().queues()) {
-      if (!queue.isEmpty()) {
-        // A cell's queue may have passed work on to this one since the count.
-        queue.peers().forEach(peer -> peer.laterQueues = Math.max(0, peer.laterQueues - 1));
         drain(queue, nowNanos);
       }
     }

@@ -22,7 +22,7 @@ final class QueryWindow {
   private static final long QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(30);
 
   /** With this mean, nearly all searches are done in the usual time. */
-  private static final double MOST_AIM_NANOS = MILLISECONDS.toNanos(100);
+  private static final double MOST_AIM_NANOS = quillstone.scatter.dispatch.T.ms("aim", 100);
 
   /** Where the queue is in a node's loop, each of a search's rounds and hedges stands in it. */
   private static final double LEAST_AIM_NANOS = MILLISECONDS.toNanos(55);
@@ -36,7 +36,7 @@ final class QueryWindow {
    */
   private static final double TOLERATED_SHARE = 0.01;
 
-  private static final double RISE_WITHOUT_QUEUE = 0.1;
+  private static final double RISE_WITHOUT_QUEUE = quillstone.scatter.dispatch.T.d("rise", 0.3);
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** A low rate says little of the capacity, so it has these until searches are lost in a queue. */
@@ -65,6 +65,7 @@ final class QueryWindow {
   private final RecentPeak queues;
   private boolean refusing;
   private int held;
+  boolean overloaded;
   private long holdNanos = NOTICE_NANOS;
   private double aimNanos = MOST_AIM_NANOS;
 
@@ -88,7 +89,7 @@ final class QueryWindow {
     recentQueueNanos = queues.with(queueNanos, nowNanos);
     holdNanos =
         NOTICE_NANOS + recentQueueNanos + QUEUES_HELD * Math.max(0, recentQueueNanos - QUEUE_NANOS);
-    double rise = seesQueue() ? TOLERATED_SHARE : RISE_WITHOUT_QUEUE;
+    double rise = seesQueue() && overloaded ? TOLERATED_SHARE : RISE_WITHOUT_QUEUE;
     aimNanos = Math.min(MOST_AIM_NANOS, aimNanos + rise * gapNanos);
     while (!places.isEmpty() && nowNanos - places.getFirst().takenNanos >= holdNanos) {
       free(places.removeFirst());

@@ -31,7 +31,9 @@ import quillstone.testkit.world.Delay;
  * not at all. A query's cost is the boost on it. Like the real index, the node sets aside a job
  * that has used up its first time slice, and lets it have only idle time.
  */
-final class ModelNode implements ShardSearcher, Prover {
+final class ModelNode implements ShardSearcher, Prover, java.util.function.LongSupplier {
+  public long getAsLong() { long n = 0; for (Queued q : queue) n += q.job.shards().size(); return n; }
+
   /** What a stale replica adds to the total. */
   private static final long STALE_MATCHES = 1_000_000;
 

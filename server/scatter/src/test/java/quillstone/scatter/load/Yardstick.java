@@ -64,6 +64,7 @@ record Yardstick(
     long startNanos = cluster.world.nanos();
     long searchesBefore = cluster.count("shard.searches", "task", "rank");
     long[] workedBefore = worked(cluster);
+    Dbg.on(cluster, clients, seconds);
     fault.inflict(cluster, clients, seconds * SECONDS);
     cluster.world.runFor(seconds * SECONDS);
     double searches = (double) (cluster.count("shard.searches", "task", "rank") - searchesBefore);
@@ -72,6 +73,7 @@ record Yardstick(
     long[] sent = jobs.clone();
     List<Call> calls = clients.dueBetween(startNanos, cluster.world.nanos()).toList();
     cluster.world.runFor(Clients.DEADLINE_NANOS);
+    if (Boolean.getBoolean("counters")) System.out.println(cluster.counters());
     double admitted = (double) calls.stream().filter(call -> !call.shed).count();
     LongSummaryStatistics busy = Arrays.stream(worked).filter(n -> n > 0).summaryStatistics();
     return new Yardstick(
