@@ -15,6 +15,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.dispatch.ShardSampler.Piece;
+import quillstone.scatter.dispatch.ShardSampler.Sample;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardReply;
 import quillstone.scatter.message.ShardReply.Outlook;
@@ -43,9 +45,12 @@ public final class Dispatcher {
   /** The peers that may owe answers. */
   private final List<Peer> owing = new ArrayList<>();
 
+  /** The leaves whose outboxes hold pilots. */
+  private final List<Peer> piloting = new ArrayList<>();
+
   private final Stopwatch sinceSweep = new Stopwatch();
   private Consumer<Runnable> beforeTick = Runnable::run;
-  private ShardSet sample = ShardSet.EMPTY;
+  private Sample sample = Sample.NONE;
 
   /** When the present tick, or pass between ticks, began. */
   private long sendingNanos;
@@ -124,17 +129,25 @@ public final class Dispatcher {
 
   /** Sends the gather at the next tick, through relays if there are any. */
   public void submit(Gather gather) {
-    start(gather, true);
+    gather.start(loop, gathers++, router.ticks());
+    if (!gather.isOver()) {
+      router.enqueue(gather, gather.missing(), Reason.FIRST, true);
+      ticker.request(gather.remainingNanos(loop.nanos()) / 4);
+    }
   }
 
-  /** Sends a pilot straight to its few copysets, and before the next tick if that is long. */
+  /** Sends a pilot straight to the leaves of the {@link #sample} that was just chosen. */
   public void submitPilot(Gather gather) {
     gather.markAsPilot();
-    start(gather, false);
+    gather.start(loop, gathers++, router.ticks());
+    for (Piece piece : sample.pieces()) {
+      piece.peer().outbox.add(new Attempt(gather, piece.shards(), Reason.FIRST));
+    }
+    ticker.request(gather.remainingNanos(loop.nanos()) / 4);
   }
 
-  /** Where ticks are long, sends the pilots and the pressing repeats. Not during a tick. */
-  public void sendPressing() {
+  /** Where ticks are long, sends the pressing repeats. */
+  private void sendPressing() {
     if (!hasLongTicks()) {
       return;
     }
@@ -154,11 +167,6 @@ public final class Dispatcher {
     if (!owing.isEmpty()) {
       express.schedule();
     }
-  }
-
-  /** Whether anything is sent between ticks. */
-  public boolean hasLongTicks() {
-    return Express.runsBetween(ticker.intervalNanos());
   }
 
   /** Takes up the latest map, as each tick does. Not to be called during one. */
@@ -196,15 +204,16 @@ public final class Dispatcher {
   }
 
   /**
-   * About a twentieth of a collection's shards. They are the same for a whole tick, since each
-   * further copyset would cost a message.
+   * The shards for a pilot, or none if no leaf is fit for one. They are the same for a whole tick,
+   * since each further leaf would cost a message.
    */
-  public ShardSet sample(ShardSet collection) {
-    Topology topology = router.topology();
-    if (!sample.intersects(collection)) {
-      sample = topology.samplerOf(collection, loop.random()).choose(ticker.awakeNanos());
+  public ShardSet sample(ShardSet collection, QueryEvidence evidence) {
+    if (!sample.shards().intersects(collection)) {
+      ShardSampler sampler = router.topology().samplerOf(collection, loop.random());
+      sample = sampler.choose(evidence.current(), ticker.awakeNanos());
+      sample.pieces().forEach(piece -> piloting.add(piece.peer()));
     }
-    return sample;
+    return sample.shards();
   }
 
   /**
@@ -226,12 +235,9 @@ public final class Dispatcher {
     return outOfReach;
   }
 
-  private void start(Gather gather, boolean byRelays) {
-    gather.start(loop, gathers++, router.ticks());
-    if (!gather.isOver()) {
-      router.enqueue(gather, gather.missing(), Reason.FIRST, byRelays);
-      ticker.request(gather.remainingNanos(loop.nanos()) / 4);
-    }
+  /** Whether anything is sent between ticks. */
+  private boolean hasLongTicks() {
+    return Express.runsBetween(ticker.intervalNanos());
   }
 
   private void receive(NodeId from, ShardReply reply) {
@@ -246,8 +252,8 @@ public final class Dispatcher {
 
   private void tick() {
     long awakeNanos = ticker.awakeNanos();
+    int calls = sendPilots(awakeNanos);
     router.refresh();
-    sample = ShardSet.EMPTY;
     ticker.setInterval(router.topology().tickNanos());
     List<Peer> peers = router.peers();
     boolean sweep = !sinceSweep.isUnder(SWEEP_NANOS, awakeNanos);
@@ -265,7 +271,6 @@ public final class Dispatcher {
     owing.clear();
     boolean busy = router.hasWaiting();
     var silent = new ArrayList<NodeId>();
-    int calls = 0;
     for (Peer peer : peers) {
       calls += send(peer, peer.needsProbe(awakeNanos), awakeNanos) ? 1 : 0;
       if (!peer.calls.awaited().isEmpty()) {
@@ -283,6 +288,18 @@ public final class Dispatcher {
     }
     ticker.finish(worked || calls > 0, busy ? ticker.reviewNanos() : IDLE_NANOS);
     worked = false;
+  }
+
+  /** In calls of their own, whose replies need not wait for other jobs. Returns how many. */
+  private int sendPilots(long awakeNanos) {
+    sendingNanos = loop.nanos();
+    int calls = 0;
+    for (Peer peer : piloting) {
+      calls += send(peer, false, awakeNanos) ? 1 : 0;
+    }
+    piloting.clear();
+    sample = Sample.NONE;
+    return calls;
   }
 
   private void review(List<Peer> peers, boolean sweep, long awakeNanos) {

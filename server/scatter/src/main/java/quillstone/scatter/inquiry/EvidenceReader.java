@@ -64,11 +64,6 @@ final class EvidenceReader {
     return source.withoutMarks();
   }
 
-  /** The marks last read, which prove nothing for a later query. They serve only for guesses. */
-  Evidence lastKnown() {
-    return marks;
-  }
-
   private void ended(Read read, Evidence evidence) {
     if (read.number == repeatNumber) {
       repeatNumber = 0;

@@ -7,40 +7,60 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.message.Part;
 
 /**
  * Guesses a ranking's floor: from the last answer to the same query, or by a <i>pilot</i> that
- * ranks a sample of the shards. Most leaves hold none of the best hits, and with a floor they need
- * not find, fetch and send their own. Where the leaves are few, it asks each for a <i>short
- * list</i> instead, as long as its share of the best hits may well be. That saves as much, with no
- * round.
+ * ranks a sample of the shards first. Most leaves hold none of the best hits, and with a floor they
+ * need not find, fetch and send their own. Where a few leaves have time to spare, it saves the
+ * pilot's round, and asks each for a <i>short list</i>, as long as its share of the best hits may
+ * well be.
  *
  * <p>{@link Round} notices a floor that was too high, or a list too short. So the sample may be
  * late or partial, two queries may be mistaken for each other, and no answer depends on either.
  */
 final class FloorGuesser {
+  /** A search that is about to rank these shards of its collection. */
+  record Ranking(
+      ShardSet collection,
+      ShardSet shards,
+      Search search,
+      Statistics statistics,
+      QueryEvidence evidence,
+      long deadlineNanos) {}
+
   /**
    * A floor, and about how many hits reach it.
    *
    * @param hits the most that all leaves together may send
    * @param listLength the most that one leaf need send
+   * @param piloted a part of the answer, with its text, that the pilot has found
    */
-  record Guess(ScoreFloor floor, double hits, int listLength) {
+  record Guess(ScoreFloor floor, double hits, int listLength, @Nullable Part piloted) {
     Guess(ScoreFloor floor, double hits) {
-      this(floor, hits, Round.WHOLE_LISTS);
+      this(floor, hits, Round.WHOLE_LISTS, null);
+    }
+
+    Guess with(Part found) {
+      return new Guess(floor, hits, listLength, found);
     }
   }
+
+  /** With fewer, a pilot would be half of the work. */
+  private static final int FEWEST_PILOT_LEAVES = 3;
 
   /** A pilot's floor is too high, or some list too short, at most this often. */
   private static final double MISS_SHARE = 0.0025;
@@ -69,37 +89,28 @@ final class FloorGuesser {
   private final Loop loop;
   private final Allowance memory;
   private final Dispatcher dispatcher;
-  private final QueryEvidence evidence;
-  private final int pilotLeaves;
+  private final TextPolicy text;
+  private final ScatterSettings settings;
   private final Counter timelyPilots;
   private final Counter latePilots;
 
   /** Each is a hash, above the bits of a score. */
   private final long[] remembered = new long[REMEMBERED];
 
-  private Countdown flying = new Countdown();
-
-  /** The evidence may be old, since no hit of a pilot is returned. */
   FloorGuesser(
       Loop loop,
       Allowance memory,
       Dispatcher dispatcher,
-      QueryEvidence evidence,
-      int pilotLeaves,
+      TextPolicy text,
+      ScatterSettings settings,
       MeterRegistry meters) {
     timelyPilots = meters.counter("quillstone.search.pilots", "outcome", "in_time");
     latePilots = meters.counter("quillstone.search.pilots", "outcome", "late");
     this.loop = loop;
     this.memory = memory;
     this.dispatcher = dispatcher;
-    this.evidence = evidence;
-    this.pilotLeaves = pilotLeaves;
-  }
-
-  /** Counts the pilots from now to the next call, each until it has ended. */
-  Countdown countPilots() {
-    flying = new Countdown();
-    return flying;
+    this.text = text;
+    this.settings = settings;
   }
 
   /** What the leaves send when there is no floor. */
@@ -107,13 +118,9 @@ final class FloorGuesser {
     return new Guess(ScoreFloor.NONE, (double) dispatcher.leaves(collection) * search.limit());
   }
 
-  void guess(
-      ShardSet collection,
-      Search search,
-      int hash,
-      Statistics statistics,
-      long deadlineNanos,
-      Consumer<Guess> then) {
+  void guess(Ranking ranking, int hash, Consumer<Guess> then) {
+    ShardSet collection = ranking.collection;
+    Search search = ranking.search;
     if (!search.sort().isEmpty() || search.limit() == 0) {
       then.accept(none(collection, search));
       return;
@@ -122,23 +129,24 @@ final class FloorGuesser {
     float lastScore = Float.intBitsToFloat((int) last);
     if (last >> Integer.SIZE == hash && lastScore > 0) {
       then.accept(new Guess(ScoreFloor.of(lastScore), 1.5 * search.limit()));
-    } else if (dispatcher.leaves(collection) >= pilotLeaves
-        && search.limit() <= MAX_PILOT_LIMIT
-        && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
-      pilot(collection, search, statistics, deadlineNanos, then);
-    } else {
+    } else if (!tryPilot(ranking, then)) {
       then.accept(shortLists(collection, search));
     }
   }
 
   /** The hits of a slice lie in fewer shards, and groups are not spread evenly. */
+  private static boolean isSpreadEvenly(Search search) {
+    return search.slice() == null && search.collapse() == null && search.rescoring() == null;
+  }
+
   private Guess shortLists(ShardSet collection, Search search) {
-    if (search.slice() != null || search.collapse() != null || search.rescoring() != null) {
+    if (!isSpreadEvenly(search)) {
       return none(collection, search);
     }
     double share = dispatcher.widestShare(collection);
     int length = safeRank(search.limit(), share, MISS_SHARE * share);
-    return new Guess(ScoreFloor.NONE, (double) dispatcher.leaves(collection) * length, length);
+    return new Guess(
+        ScoreFloor.NONE, (double) dispatcher.leaves(collection) * length, length, null);
   }
 
   /** Hears the best hits of a search, in case it comes again. */
@@ -152,34 +160,64 @@ final class FloorGuesser {
     }
   }
 
-  private void pilot(
-      ShardSet collection,
-      Search search,
-      Statistics statistics,
-      long deadlineNanos,
-      Consumer<Guess> then) {
-    ShardSet sample = dispatcher.sample(collection);
-    int length = safeRank(search.limit(), share(sample, collection), MISS_SHARE);
-    if (length >= search.limit()) {
-      then.accept(none(collection, search));
-      return;
+  /** Returns false if a pilot would not repay its round. */
+  private boolean tryPilot(Ranking ranking, Consumer<Guess> then) {
+    ShardSet collection = ranking.collection;
+    Search search = ranking.search;
+    int leaves = dispatcher.leaves(collection);
+    boolean wide = leaves >= settings.pilotLeaves();
+    if (!(wide || (leaves >= FEWEST_PILOT_LEAVES && settings.beat().periodNanos() > 0))
+        || search.limit() > MAX_PILOT_LIMIT
+        || ranking.deadlineNanos - loop.nanos() < MIN_REMAINING_NANOS) {
+      return false;
     }
-    Runnable landed = flying.add();
-    var trial = search.trial(length);
+    ShardSet sample = dispatcher.sample(collection, ranking.evidence);
+    double share = share(sample, collection);
+    int length = safeRank(search.limit(), share, MISS_SHARE);
+    if (sample.isEmpty() || length >= search.limit()) {
+      return false;
+    }
+    // Most hits of a pilot lose, so it is part of the answer only if their text costs little.
+    boolean counts =
+        isSpreadEvenly(search)
+            && ranking.shards.equals(collection)
+            && text.hitsWithText(search, ranking.statistics, leaves, length / share)
+                == search.limit();
+    if (!counts && !wide) {
+      return false;
+    }
+    Search asked = counts ? search.paged(search.after(), length) : search.trial(length);
+    var task = new Task.Rank(asked, ranking.statistics, ScoreFloor.NONE);
+    pilot(
+        task,
+        sample,
+        ranking,
+        sampled -> {
+          Guess guess = guessFrom(sampled, collection, search);
+          then.accept(
+              counts && sampled.finding() instanceof Finding.Ranked found
+                  ? guess.with(new Part(sampled.shards(), found, sampled.bar(task)))
+                  : guess);
+        });
+    return true;
+  }
+
+  /** The shards that it leaves unanswered are ranked with the rest. */
+  private void pilot(Task task, ShardSet sample, Ranking ranking, Consumer<Part> then) {
+    long nowNanos = loop.nanos();
     var round =
         new Round(
-            new Task.Rank(trial, statistics, ScoreFloor.NONE),
+            task,
             sample,
-            evidence,
-            loop.nanos() + Math.min(PATIENCE_NANOS, (deadlineNanos - loop.nanos()) / 5 * 2),
+            ranking.evidence,
+            nowNanos + Math.min(PATIENCE_NANOS, (ranking.deadlineNanos - nowNanos) / 5 * 2),
             /* urgent= */ true,
             memory,
             ended -> {
               Part sampled = ended.exact();
               boolean enough = sampled.shards().size() >= ENOUGH_SHARE * sample.size();
               (enough ? timelyPilots : latePilots).increment();
-              then.accept(guessFrom(sampled, collection, search));
-              landed.run();
+              then.accept(sampled);
             });
     round.onStall(round.gather()::end);
     round.onPart(
@@ -195,7 +233,7 @@ final class FloorGuesser {
     double share = share(sampled.shards(), collection);
     int rank = safeRank(search.limit(), share, MISS_SHARE);
     if (sampled.hits().size() < rank) {
-      return none(collection, search);
+      return shortLists(collection, search);
     }
     List<Hit> best = sampled.hits().subList(0, rank);
     // An id is a quarter of a query's bytes, so it is sent only where ties are likely.

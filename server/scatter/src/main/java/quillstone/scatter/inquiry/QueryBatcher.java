@@ -72,14 +72,14 @@ public final class QueryBatcher {
         collection ->
             new Surveyor(
                 loop, memory, dispatcher, collection, terms, commonWords.of(collection), meters);
+    var text = new TextPolicy();
     this.context =
         new QueryRun.Context(
             loop,
             memory,
             dispatcher,
-            new FloorGuesser(
-                loop, memory, dispatcher, reader::lastKnown, settings.pilotLeaves(), meters),
-            new TextPolicy(),
+            new FloorGuesser(loop, memory, dispatcher, text, settings, meters),
+            text,
             margin,
             outcomes);
     loop.execute(() -> dispatcher.beforeEachTick(this::closeBatch));
@@ -107,10 +107,7 @@ public final class QueryBatcher {
     return answer;
   }
 
-  /**
-   * The tick waits a little for the evidence and the pilots, so that the batch need not wait for
-   * the next.
-   */
+  /** The tick waits a little for the evidence, so that the batch need not wait for the next. */
   private void closeBatch(Runnable tick) {
     margin.note(dispatcher.latenessNanos(), loop.nanos());
     if (batch.isEmpty()) {
@@ -131,15 +128,10 @@ public final class QueryBatcher {
     long nowNanos = loop.nanos();
     var hurried = new ArrayList<QueryRun>();
     queries.removeIf(query -> query.deadlineNanos() - nowNanos < HURRY_NANOS && hurried.add(query));
-    Countdown pilots = context.floors().countPilots();
     begin(hurried, read);
     begin(queries, read);
-    dispatcher.sendPressing();
-    Countdown awaited = dispatcher.hasLongTicks() ? pilots : new Countdown();
-    Runnable hasRead = awaited.add();
-    loop.when(read.gathering(), _ -> hasRead.run(), _ -> {});
     // Behind the tasks that send the queries, in whichever order the future runs them.
-    awaited.onZero(() -> loop.execute(() -> ticking.accept(true)));
+    loop.when(read.gathering(), _ -> loop.execute(() -> ticking.accept(true)), _ -> {});
   }
 
   private void begin(List<QueryRun> queries, EvidenceReader.Read read) {

@@ -264,12 +264,12 @@ final class QueryRun {
   }
 
   private void rankWithBestGuess() {
-    enter(Stage.PILOT);
-    guess(
-        guess -> {
-          enter(Stage.MARKS);
-          pending.whenRead(
-              _ -> {
+    enter(Stage.MARKS);
+    pending.whenRead(
+        _ -> {
+          enter(Stage.PILOT);
+          guess(
+              guess -> {
                 enter(Stage.RANKING);
                 rankWith(guess, shards);
               });
@@ -280,7 +280,11 @@ final class QueryRun {
     if (MatchBound.isRare(search, statistics)) {
       then.accept(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)));
     } else {
-      context.floors.guess(collection, search, hash, statistics, deadlineNanos(), then);
+      context.floors.guess(
+          new FloorGuesser.Ranking(
+              collection, shards, search, statistics, evidence, deadlineNanos()),
+          hash,
+          then);
     }
   }
 
@@ -295,7 +299,11 @@ final class QueryRun {
     boolean textLater = withText < search.limit();
     // A leaf works out its likely winners from the length of its list.
     int listLength = textLater || !over.equals(collection) ? WHOLE_LISTS : guess.listLength();
-    if (!textLater && guess.floor().equals(ScoreFloor.NONE) && listLength >= search.limit()) {
+    Part piloted = textLater ? null : guess.piloted();
+    if (!textLater
+        && piloted == null
+        && guess.floor().equals(ScoreFloor.NONE)
+        && listLength >= search.limit()) {
       rankPlainly(over);
       return;
     }
@@ -303,6 +311,7 @@ final class QueryRun {
     scatter(
         task(textLater ? TextRound.ranking(search, withText, edited) : search, guess.floor()),
         listLength,
+        piloted,
         over,
         late -> {
           if (!late.floorWasTooHigh()) {
@@ -334,7 +343,12 @@ final class QueryRun {
     if (!Objects.equals(over, rankedPlainly)) {
       rankedPlainly = over;
       Round round =
-          open(task(search, ScoreFloor.NONE), WHOLE_LISTS, over, ended -> offer(ended.exact()));
+          open(
+              task(search, ScoreFloor.NONE),
+              WHOLE_LISTS,
+              null,
+              over,
+              ended -> offer(ended.exact()));
       context.dispatcher.submit(round.gather());
     }
   }
@@ -348,6 +362,7 @@ final class QueryRun {
     scatter(
         text.task(),
         WHOLE_LISTS,
+        null,
         text.shards(),
         late -> backUpText(ranked.shards().minus(late.gather().missing())),
         ended -> {
@@ -373,18 +388,25 @@ final class QueryRun {
 
   /** Starts a round that needs a backup if it is late. */
   private void scatter(
-      Task task, int listLength, ShardSet over, Consumer<Round> onLate, Consumer<Round> onEnd) {
-    Round round = open(task, listLength, over, onEnd);
+      Task task,
+      int listLength,
+      @Nullable Part piloted,
+      ShardSet over,
+      Consumer<Round> onLate,
+      Consumer<Round> onEnd) {
+    Round round = open(task, listLength, piloted, over, onEnd);
     round.onLate(context.loop, (deadlineNanos() - context.loop.nanos()) / 2, onLate);
     context.dispatcher.submit(round.gather());
   }
 
-  private Round open(Task task, int listLength, ShardSet over, Consumer<Round> onEnd) {
+  private Round open(
+      Task task, int listLength, @Nullable Part piloted, ShardSet over, Consumer<Round> onEnd) {
     running++;
     var round =
         new Round(
             task,
             listLength,
+            piloted,
             over,
             evidence,
             deadlineNanos(),

@@ -3,6 +3,7 @@ package quillstone.scatter.inquiry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
@@ -31,6 +32,7 @@ final class Round implements Gather.Listener {
   private final PartMerger all;
   private final Consumer<Round> onEnd;
   private final int listLength;
+  private final int pilotedShards;
 
   /** The shards of each part that filled its short list, and so may have had further hits. */
   private final List<ShardSet> cutShort = new ArrayList<>(0);
@@ -51,13 +53,18 @@ final class Round implements Gather.Listener {
       boolean urgent,
       Allowance memory,
       Consumer<Round> onEnd) {
-    this(task, WHOLE_LISTS, shards, evidence, cutoffNanos, urgent, memory, onEnd);
+    this(task, WHOLE_LISTS, null, shards, evidence, cutoffNanos, urgent, memory, onEnd);
   }
 
-  /** No peer is asked for more than {@code listLength} hits of a ranking. */
+  /**
+   * No peer is asked for more than {@code listLength} hits of a ranking.
+   *
+   * @param piloted what a pilot has found in some of the shards, which are not asked again
+   */
   Round(
       Task task,
       int listLength,
+      @Nullable Part piloted,
       ShardSet shards,
       QueryEvidence evidence,
       long cutoffNanos,
@@ -75,9 +82,14 @@ final class Round implements Gather.Listener {
     } else {
       this.listLength = WHOLE_LISTS;
     }
-    gather = new Gather(new EncodedTask(sent), shards, evidence, cutoffNanos, urgent, this);
     all = new PartMerger(task, shards);
     earlier = all.merged();
+    if (piloted != null) {
+      add(piloted);
+    }
+    ShardSet asked = shards.minus(all.shards());
+    pilotedShards = all.shardCount();
+    gather = new Gather(new EncodedTask(sent), asked, evidence, cutoffNanos, urgent, this);
   }
 
   Gather gather() {
@@ -100,7 +112,7 @@ final class Round implements Gather.Listener {
     late =
         new Once<>(
             round -> {
-              if (answered().isEmpty()) {
+              if (all.shardCount() == pilotedShards) {
                 late = new Once<>(action);
                 late.orAfter(loop, afterNanos / 2, this);
               }
@@ -154,6 +166,11 @@ final class Round implements Gather.Listener {
 
   @Override
   public void found(Part part) {
+    add(part);
+    onPart.run();
+  }
+
+  private void add(Part part) {
     long bytes = part.heapBytes();
     if (bytes > Finding.SMALL_BYTES) {
       if (!memory.tryTake(bytes, heldBytes)) {
@@ -170,7 +187,6 @@ final class Round implements Gather.Listener {
       cutShort.add(part.shards());
     }
     all.add(part);
-    onPart.run();
   }
 
   /** Invariant: it rests only on parts that are counted, and those are never taken back. */

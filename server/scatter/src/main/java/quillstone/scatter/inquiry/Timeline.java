@@ -13,8 +13,8 @@ final class Timeline {
     /** Room in the window, and the next tick. */
     START,
     SURVEY,
-    PILOT,
     MARKS,
+    PILOT,
     /** The first, with its hedges. */
     RANKING,
     /** Text, or a ranking after a floor that was too high. */
