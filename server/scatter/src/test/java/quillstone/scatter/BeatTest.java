@@ -15,7 +15,7 @@ import quillstone.model.search.Search;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.FixedBeat;
 
-/** A steady flow of queries to 27 data nodes, with ticks of 6.5 ms and marks that take 5. */
+/** Queries with pilots flow to 27 data nodes, with ticks of 6.5 ms and marks that take 5. */
 class BeatTest {
   private static final long BEAT_NANOS = 10 * MILLIS;
   private static final long MARKS_NANOS = 5 * MILLIS;
@@ -54,7 +54,7 @@ class BeatTest {
 
     assertThat(latencies).hasSize(300);
     assertThat(latencies.stream().mapToLong(nanos -> nanos).average().orElseThrow())
-        .isLessThan((double) (BEAT_NANOS / 2 + MARKS_NANOS + LEAF_NANOS + 2 * MILLIS));
+        .isLessThan((double) (BEAT_NANOS / 2 + MARKS_NANOS + 2 * LEAF_NANOS + 2 * MILLIS));
   }
 
   private static Search all(float boost) {

@@ -17,7 +17,7 @@ import quillstone.model.search.Task;
 import quillstone.scatter.message.ShardRequest;
 import quillstone.testkit.world.Delay;
 
-/** What does not wait for a long tick, or for the marks. */
+/** What a query waits for where ticks are long. */
 class BetweenTicksTest {
   private final SearchCluster cluster = new SearchCluster(1, 120, 40);
 
@@ -32,7 +32,7 @@ class BetweenTicksTest {
   }
 
   @Test
-  void onlyThePilotGoesWithMarksFromBeforeItsQuery() {
+  void aPilotWaitsForItsOwnMarksAndItsShardsAreNotRankedAgain() {
     cluster.evidence = () -> CompletableFuture.completedFuture(marks(1));
     cluster.assertExact(all(1), cluster.search(all(1)));
     var read = new CompletableFuture<Evidence>();
@@ -40,15 +40,13 @@ class BetweenTicksTest {
     sent.clear();
 
     var answer = cluster.start(all(2));
-    cluster.world.runFor(3 * MILLIS);
-    assertThat(sent).isNotEmpty();
     cluster.world.runFor(60 * MILLIS);
-    assertThat(sent).allMatch(each -> each.limit < 20);
+    assertThat(sent).isEmpty();
 
-    sent.clear();
     read.complete(marks(2));
     cluster.assertExact(all(2), cluster.world.await(answer));
-    assertThat(sent).hasSize(40).containsOnly(new Sent(20, marks(2)));
+    assertThat(sent).hasSize(40).allMatch(each -> each.evidence.equals(marks(2)));
+    assertThat(sent).filteredOn(each -> each.limit < 20).hasSize(2);
   }
 
   @Test

@@ -252,7 +252,7 @@ public final class Dispatcher {
 
   private void tick() {
     long awakeNanos = ticker.awakeNanos();
-    int calls = sendPilots(awakeNanos);
+    sendPilots(awakeNanos);
     router.refresh();
     ticker.setInterval(router.topology().tickNanos());
     List<Peer> peers = router.peers();
@@ -271,6 +271,7 @@ public final class Dispatcher {
     owing.clear();
     boolean busy = router.hasWaiting();
     var silent = new ArrayList<NodeId>();
+    int calls = 0;
     for (Peer peer : peers) {
       calls += send(peer, peer.needsProbe(awakeNanos), awakeNanos) ? 1 : 0;
       if (!peer.calls.awaited().isEmpty()) {
@@ -290,16 +291,17 @@ public final class Dispatcher {
     worked = false;
   }
 
-  /** In calls of their own, whose replies need not wait for other jobs. Returns how many. */
-  private int sendPilots(long awakeNanos) {
+  /**
+   * In calls of their own, whose replies need not wait for other jobs. They don't count against the
+   * pace, since the tick that follows them will.
+   */
+  private void sendPilots(long awakeNanos) {
     sendingNanos = loop.nanos();
-    int calls = 0;
     for (Peer peer : piloting) {
-      calls += send(peer, false, awakeNanos) ? 1 : 0;
+      worked &= !send(peer, false, awakeNanos);
     }
     piloting.clear();
     sample = Sample.NONE;
-    return calls;
   }
 
   private void review(List<Peer> peers, boolean sweep, long awakeNanos) {
