@@ -74,11 +74,6 @@ public final class SearchLeaf implements RequestServer.Worker {
   }
 
   @Override
-  public long queueNanos() {
-    return searcher instanceof java.util.function.LongSupplier s ? s.getAsLong() * cost.shardNanos() / parallelism() : 0;
-  }
-
-  @Override
   public long workedNanos() {
     return workedNanos;
   }

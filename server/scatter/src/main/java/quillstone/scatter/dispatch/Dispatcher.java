@@ -243,7 +243,7 @@ public final class Dispatcher {
   private void receive(NodeId from, ShardReply reply) {
     Peer peer = router.find(from, reply.from());
     if (peer != null) {
-      if (peer.level == Level.RELAY) relayedQueueNanos = Math.max(relayedQueueNanos, MICROSECONDS.toNanos(reply.queueMicros()));
+      relayedQueueNanos = Math.max(relayedQueueNanos, MICROSECONDS.toNanos(reply.queueMicros()));
       if (tracker.receive(peer, reply, ticker.awakeNanos())) {
         ticker.request(Long.MAX_VALUE);
       }

@@ -46,12 +46,11 @@ final class Peer {
   final WaitEstimate wait = new WaitEstimate();
   final Trials trials = new Trials();
 
-  /** Of the queues that it serves, those with work that this tick has yet to route. */
-  boolean covers;
-  double lead, extra;
-  long told, toldAt;
-  double backlog(long now) { return Math.max(0, told - T.FADE * (now - toldAt)); }
-  long givenNanos;
+  /** Whether the {@link Cover} does without it at this tick. */
+  boolean isSpared;
+
+  /** What the {@link Cover} adds to its price. */
+  long surchargeNanos;
 
   private final Stopwatch sinceQueueTold = new Stopwatch();
   private final Stopwatch sinceSent = new Stopwatch();
@@ -79,6 +78,12 @@ final class Peer {
   /** The processor time that it would need to rank so many shards. */
   long costNanos(int shards) {
     return shards * shardNanos;
+  }
+
+  /** How much later than a prompt peer it would begin. One that owes a probe may have stopped. */
+  long lateNanos(long nowNanos) {
+    long waitNanos = Math.max(0, wait.nanos(nowNanos) - LATE_NANOS);
+    return waitNanos + restNanos(nowNanos) + (liveness.isSuspect() ? PATIENCE_NANOS : 0);
   }
 
   /** How much longer each further shard keeps it busy, if half of its threads are free. */
@@ -165,7 +170,6 @@ final class Peer {
     calls.sent(call);
     if (!call.attempts().isEmpty()) {
       sinceSent.restart(nowNanos);
-      givenNanos += costNanos(call.queuedShards) / Math.max(1, parallelism);
       liveness.gotWork(nowNanos);
     }
     if (probe) {
@@ -176,7 +180,6 @@ final class Peer {
 
   void heard(ShardReply reply, long nowNanos) {
     liveness.heard(reply.call(), nowNanos);
-    told = 1000 * reply.queueMicros(); toldAt = nowNanos;
     shardNanos = reply.shardNanos();
     parallelism = reply.parallelism();
     outlook = requireNonNullElse(reply.outlook(), Outlook.CLEAR);

@@ -19,7 +19,7 @@ final class ShardQueue {
   /**
    * A job that needs this long on average is too long for one thread: the dearest need 20 times.
    */
-  static final long LONG_JOB_NANOS = T.W * MILLISECONDS.toNanos(3);
+  static final long LONG_JOB_NANOS = MILLISECONDS.toNanos(3);
 
   /**
    * A message is full with work for its peer's share of this time, and the next peer gets one too.
@@ -35,11 +35,13 @@ final class ShardQueue {
   /** A job on one copyset that needs less is largely a fixed cost, which others can share. */
   private static final long SMALL_JOB_NANOS = LONG_JOB_NANOS / 5;
 
-  /** Sharing such jobs is worth this much, which is more than a tick's work for one node. */
-  private static final long SMALL_JOBS_NANOS = MILLISECONDS.toNanos(23);
+  /** A leaf that the {@link Cover} spares gets such jobs only if it is this much better. */
+  private static final long SPARED_NANOS = MILLISECONDS.toNanos(60);
 
-  /** A new message costs this much less for each of up to two later copysets that may share it. */
-  private static final long SHARER_NANOS = MILLISECONDS.toNanos(8);
+  /** That is less than the risk of going back to a leaf that has failed the shards. */
+  private static final long SPARED_FOR_REPEAT_NANOS = MILLISECONDS.toNanos(23);
+
+  private static final int SLOWER_WITH_SMALL_JOBS = 4;
 
   private final ShardSet shards;
   private final List<Peer> peers;
@@ -53,7 +55,6 @@ final class ShardQueue {
   private final List<Attempt> repeats = new ArrayList<>();
   private final Turns turns;
   private final StandingQueue standing = new StandingQueue();
-  private boolean holdsPilot;
   private boolean hasSmallJobs;
   private int testedRepeats;
 
@@ -76,10 +77,6 @@ final class ShardQueue {
     return peers;
   }
 
-  boolean holdsPilot() {
-    return holdsPilot;
-  }
-
   /** A repeat that fails the test is not tested again. */
   boolean holdsRepeat(Predicate<Gather> of) {
     for (; testedRepeats < repeats.size(); testedRepeats++) {
@@ -100,7 +97,6 @@ final class ShardQueue {
   }
 
   void add(Gather gather, ShardSet wanted, Reason reason) {
-    holdsPilot |= reason == Reason.FIRST && gather.isPilot();
     if (reason != Reason.FIRST) {
       repeats.add(new Attempt(gather, wanted, reason));
     } else if (wanted.size() == shards.size()) {
@@ -120,9 +116,7 @@ final class ShardQueue {
       shardNanos = Math.min(shardNanos, peer.costNanos(1));
     }
     hasSmallJobs =
-        any(peer -> peer.costNanos(1) > 0)
-            && !any(peer -> peer.costNanos(shards.size()) > SMALL_JOB_NANOS);
-    holdsPilot = false;
+        any(peer -> peer.costNanos(1) > 0 && peer.costNanos(shards.size()) <= SMALL_JOB_NANOS);
     testedRepeats = 0;
     moveWanted(firsts, all, shardNanos);
     moveWanted(repeats, all, shardNanos);
@@ -255,13 +249,13 @@ final class ShardQueue {
         least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least, nowNanos);
   }
 
-  /** The share of the peers that would rather get no work. */
-  double reluctantShare(long nowNanos) {
-    int reluctant = 0;
-    for (int i = 0; i < peers.size(); i++) {
-      reluctant += lateNanos(peers.get(i), nowNanos) > 0 || budget.isOverdrawn(i) ? 1 : 0;
+  /** What giving the peer the latest new task would risk. */
+  long riskNanos(Peer peer) {
+    int index = peers.indexOf(peer);
+    if (!whole.isEmpty()) {
+      return riskNanos(new Attempt(whole.getLast(), shards, Reason.FIRST), index);
     }
-    return (double) reluctant / peers.size();
+    return firsts.isEmpty() ? 0 : riskNanos(firsts.getLast(), index);
   }
 
   /** Whether some peer is worth waiting for, though none can be asked now. */
@@ -317,7 +311,7 @@ final class ShardQueue {
     }
     long fullNanos =
         Math.max(FULL_NANOS, FULL_TICKS * (batchNanos.getAsLong() - FULL_NANOS)) / peers.size();
-    long slowerNanos = hasSmallJobs ? T.SLOWER : MESSAGE_NANOS;
+    long slowerNanos = hasSmallJobs ? SLOWER_WITH_SMALL_JOBS * MESSAGE_NANOS : MESSAGE_NANOS;
     return (int) Math.ceil(Math.min(fullNanos / ownNanos, slowerNanos / (ownNanos - leastNanos)));
   }
 
@@ -338,7 +332,7 @@ final class ShardQueue {
       int index = turns.inLine(i);
       Peer peer = peers.get(index);
       if (eligible.test(peer)) {
-        long nanos = lateNanos(peer, nowNanos) + backlogNanos(peer) + riskNanos(attempt, index);
+        long nanos = peer.lateNanos(nowNanos) + backlogNanos(peer, attempt) + riskNanos(attempt, index);
         if (nanos < least) {
           least = nanos;
           best = peer;
@@ -348,23 +342,19 @@ final class ShardQueue {
     return best;
   }
 
-  /** One that has not answered its probe may have stopped. */
-  static long lateNanos(Peer peer, long nowNanos) {
-    long waitNanos = peer.wait.isLate(nowNanos) ? peer.wait.nanos(nowNanos) - LATE_NANOS : 0;
-    return waitNanos + peer.restNanos(nowNanos) + (peer.liveness.isSuspect() ? PATIENCE_NANOS : 0);
-  }
-
-  /** This asker's own work there, and the cost of a message if it would get none otherwise. */
-  private long backlogNanos(Peer peer) {
+  /** The work there, and the cost of a message and a job if it would get none otherwise. */
+  private long backlogNanos(Peer peer, Attempt attempt) {
     int unsent = peer.outbox.shardCount();
-    boolean shares = unsent > 0 && unsent < messageShards(peer);
-    long messageNanos = shares ? 0 : peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
-    if (hasSmallJobs) {
-      boolean room = unsent < messageShards(peer);
-      return (long) peer.extra + (room && (peer.covers || shares) ? 0 : T.CREDIT) + messageNanos + (long) (T.OWN * peer.costNanos(peer.calls.queuedShards()) + T.UNSENT * peer.costNanos(unsent));
-    }
+    boolean full = unsent > 0 && unsent >= messageShards(peer);
     int queued = peer.calls.queuedShards() + unsent;
-    return peer.costNanos(queued) + queued + messageNanos;
+    long nanos = peer.costNanos(queued) + queued;
+    if (unsent == 0 || full) {
+      nanos += peer.local ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
+      if (hasSmallJobs && (full || peer.isSpared)) {
+        nanos += attempt.isRepeat() ? SPARED_FOR_REPEAT_NANOS : SPARED_NANOS;
+      }
+    }
+    return nanos + (attempt.isRepeat() ? 0 : peer.surchargeNanos);
   }
 
   /**
@@ -380,10 +370,6 @@ final class ShardQueue {
     boolean marked =
         !isRelayed() && attempt.gather.evidence().doubts(peer.node).intersects(attempt.asked);
     return nanos + (marked ? WORST_NANOS : 0);
-  }
-
-  long standingRiskNanos(Peer peer) {
-    return budget.isOverdrawn(peers.indexOf(peer)) ? 2 * PATIENCE_NANOS : 0;
   }
 
   private static boolean isFellow(Peer peer, Peer of, long nowNanos) {

@@ -148,7 +148,7 @@ final class ShardRouter {
   /** Ends a tick's routing. */
   void assign(long nowNanos) {
     topology().shuffle(loop.random());
-    topology().cover.choose(loop.random(), nowNanos);
+    topology().cover().choose(loop.random(), nowNanos);
     for (ShardQueue queue : topology().queues()) {
       if (!queue.isEmpty()) {
         drain(queue, nowNanos);
@@ -168,7 +168,7 @@ final class ShardRouter {
   List<Peer> assignPressing(Express express, long nowNanos) {
     var reached = new ArrayList<Peer>();
     for (ShardQueue queue : topology().queues()) {
-      if (queue.holdsPilot() || (queue.holdsRepeat(this::isPressing) && express.trySpend())) {
+      if (queue.holdsRepeat(this::isPressing) && express.trySpend()) {
         drain(queue, nowNanos);
         reached.addAll(queue.peers());
       }

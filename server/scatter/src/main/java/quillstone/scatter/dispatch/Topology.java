@@ -71,7 +71,7 @@ final class Topology {
   private final List<ShardQueue> queues = new ArrayList<>();
   private final Map<ShardSet, ShardSampler> samplers = new HashMap<>();
   private final Map<ShardSet, Double> widestShares = new HashMap<>();
-  final Cover cover;
+  private final Cover cover;
   private final int leaves;
   private final long tickNanos;
 
@@ -134,7 +134,7 @@ final class Topology {
     }
     copysets = new Tier(ofCopysets);
     uncovered = allShards.minus(ShardSet.unionOf(ofCopysets, ShardQueue::shards));
-    cover = new Cover(ofCopysets, askers);
+    cover = new Cover(ofCopysets);
     samplers.put(allShards, new ShardSampler(copysets.queues, allShards, random));
     var ofCells = new ArrayList<ShardQueue>();
     for (int cell = 0; cell < count && level == Level.COORDINATOR; cell++) {
@@ -184,6 +184,10 @@ final class Topology {
       copyset.nodes().forEach(node -> held.merge(node, shards, Integer::sum));
     }
     return held.values().stream().mapToDouble(n -> (double) n / collection.size()).max().orElse(1);
+  }
+
+  Cover cover() {
+    return cover;
   }
 
   long tickNanos() {

@@ -27,7 +27,7 @@ final class Admission implements Gate {
   private static final long LEAST_HERE_NANOS = MILLISECONDS.toNanos(8);
 
   /** Beside its wait at the shards, a search needs this for a pilot, its ranking and its hedges. */
-  private static final long NEEDED_NANOS = quillstone.scatter.dispatch.T.ms("needed", 75);
+  private static final long NEEDED_NANOS = MILLISECONDS.toNanos(75);
 
   /** Places also come free with no search ending, so it looks this often while any waits. */
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(3);
@@ -185,8 +185,7 @@ final class Admission implements Gate {
   }
 
   private void advance(long nowNanos) {
-    window.overloaded = refusals.showOverload(nowNanos);
-    window.advance(queueNanos.getAsLong(), refusals.areRecent(nowNanos), nowNanos);
+    window.advance(queueNanos.getAsLong(), refusals, nowNanos);
   }
 
   private void noteRefusal(boolean unread) {

@@ -22,7 +22,7 @@ final class QueryWindow {
   private static final long QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(30);
 
   /** With this mean, nearly all searches are done in the usual time. */
-  private static final double MOST_AIM_NANOS = quillstone.scatter.dispatch.T.ms("aim", 100);
+  private static final double MOST_AIM_NANOS = MILLISECONDS.toNanos(100);
 
   /** Where the queue is in a node's loop, each of a search's rounds and hedges stands in it. */
   private static final double LEAST_AIM_NANOS = MILLISECONDS.toNanos(55);
@@ -32,11 +32,11 @@ final class QueryWindow {
 
   /**
    * Behind a queue, the aim falls against the clock by the share of searches that run out of time,
-   * and rises by this. Without one it rises faster.
+   * and in overload it rises by this. Otherwise it rises faster, so that refusals end with a pause.
    */
   private static final double TOLERATED_SHARE = 0.01;
 
-  private static final double RISE_WITHOUT_QUEUE = quillstone.scatter.dispatch.T.d("rise", 0.3);
+  private static final double RISE = 0.3;
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** A low rate says little of the capacity, so it has these until searches are lost in a queue. */
@@ -65,7 +65,6 @@ final class QueryWindow {
   private final RecentPeak queues;
   private boolean refusing;
   private int held;
-  boolean overloaded;
   private long holdNanos = NOTICE_NANOS;
   private double aimNanos = MOST_AIM_NANOS;
 
@@ -81,15 +80,15 @@ final class QueryWindow {
     queues = new RecentPeak(QUEUE_MEMORY_NANOS, nowNanos);
   }
 
-  /** Notes how long work now waits at the busiest copyset, and whether any is being refused. */
-  void advance(long queueNanos, boolean refusing, long nowNanos) {
-    this.refusing = refusing;
+  /** Notes how long work now waits at the busiest copyset, and what is being refused. */
+  void advance(long queueNanos, Refusals refusals, long nowNanos) {
+    refusing = refusals.areRecent(nowNanos);
     double gapNanos = (double) (nowNanos - lastNanos);
     lastNanos = nowNanos;
     recentQueueNanos = queues.with(queueNanos, nowNanos);
     holdNanos =
         NOTICE_NANOS + recentQueueNanos + QUEUES_HELD * Math.max(0, recentQueueNanos - QUEUE_NANOS);
-    double rise = seesQueue() && overloaded ? TOLERATED_SHARE : RISE_WITHOUT_QUEUE;
+    double rise = seesQueue() && refusals.showOverload(nowNanos) ? TOLERATED_SHARE : RISE;
     aimNanos = Math.min(MOST_AIM_NANOS, aimNanos + rise * gapNanos);
     while (!places.isEmpty() && nowNanos - places.getFirst().takenNanos >= holdNanos) {
       free(places.removeFirst());

@@ -17,7 +17,7 @@ import quillstone.testkit.world.World;
  * @param noisy whether machines stall, and the HTTP layer keeps its real margin
  * @param relays how many machines are only relays
  */
-record Hosts(Cost asker, Cost leaf, long jobNanos, long pieceNanos, int costWithoutFloor, boolean noisy, int relays) {
+record Hosts(Cost asker, Cost leaf, long jobNanos, long pieceNanos, double costWithoutFloor, boolean noisy, int relays) {
   /** The processor time for a message, in or out, and for each of its items. */
   record Cost(long messageNanos, long itemNanos) {}
 
@@ -51,9 +51,9 @@ record Hosts(Cost asker, Cost leaf, long jobNanos, long pieceNanos, int costWith
     return new Hosts(
         new Cost(32 * MICROS, weight * 750L),
         new Cost(40 * MICROS, weight * 4 * MICROS),
-        weight * 125 * MICROS,
+        weight * 105 * MICROS,
         weight * 90 * MICROS,
-        1,
+        1.3,
         true,
         0);
   }

@@ -31,9 +31,7 @@ import quillstone.testkit.world.Delay;
  * not at all. A query's cost is the boost on it. Like the real index, the node sets aside a job
  * that has used up its first time slice, and lets it have only idle time.
  */
-final class ModelNode implements ShardSearcher, Prover, java.util.function.LongSupplier {
-  public long getAsLong() { long n = 0; for (Queued q : queue) n += q.job.shards().size(); return n; }
-
+final class ModelNode implements ShardSearcher, Prover {
   /** What a stale replica adds to the total. */
   private static final long STALE_MATCHES = 1_000_000;
 
@@ -189,7 +187,7 @@ final class ModelNode implements ShardSearcher, Prover, java.util.function.LongS
     }
     double cost = Math.min(SLICE_COST, cost(job)) * loop.random().nextDouble(0.7, 1.3);
     long nanos = hosts.jobNanos() + (long) (cost * job.shards().size() * shape.shardNanos());
-    return lacksFloor(job) ? hosts.costWithoutFloor() * nanos : nanos;
+    return lacksFloor(job) ? (long) (hosts.costWithoutFloor() * (double) nanos) : nanos;
   }
 
   private static boolean lacksFloor(Job job) {

@@ -28,7 +28,7 @@ record Yardstick(
       "| missed | refused | p50 ms | p99 ms | first jobs | repeats | searches | busy | busiest |";
 
   /** Each simulated search costs as much as so many real ones, which shortens a run. */
-  private static final int WEIGHT = Integer.getInteger("weight", 5);
+  private static final int WEIGHT = Integer.getInteger("weight", 2);
 
   private static final Shape SHAPE =
       new Shape(
@@ -36,7 +36,7 @@ record Yardstick(
           9,
           10,
           8,
-          WEIGHT * 2_100L,
+          WEIGHT * 1_850L,
           3,
           false,
           new ScatterSettings(
@@ -64,7 +64,6 @@ record Yardstick(
     long startNanos = cluster.world.nanos();
     long searchesBefore = cluster.count("shard.searches", "task", "rank");
     long[] workedBefore = worked(cluster);
-    Dbg.on(cluster, clients, seconds);
     fault.inflict(cluster, clients, seconds * SECONDS);
     cluster.world.runFor(seconds * SECONDS);
     double searches = (double) (cluster.count("shard.searches", "task", "rank") - searchesBefore);
@@ -73,7 +72,6 @@ record Yardstick(
     long[] sent = jobs.clone();
     List<Call> calls = clients.dueBetween(startNanos, cluster.world.nanos()).toList();
     cluster.world.runFor(Clients.DEADLINE_NANOS);
-    if (Boolean.getBoolean("counters")) System.out.println(cluster.counters());
     double admitted = (double) calls.stream().filter(call -> !call.shed).count();
     LongSummaryStatistics busy = Arrays.stream(worked).filter(n -> n > 0).summaryStatistics();
     return new Yardstick(
