@@ -430,9 +430,11 @@ final class Call {
       boolean waiting = false;
       if (response.status() == UNAVAILABLE || response.status() == TOO_MANY_REQUESTS) {
         // Retrying a 429 would mostly feed the overload, but it does not beat an attempt that is
-        // still awaited.
+        // still awaited. A node that has just woken gives one to every write, with no overload.
         refusal = response;
-        refusalStands = response.status() == TOO_MANY_REQUESTS || ranOutOfTime(response, nowNanos);
+        refusalStands =
+            (response.status() == TOO_MANY_REQUESTS && !response.doubtsItsClient())
+                || ranOutOfTime(response, nowNanos);
         if (isRead() && response.status() == TOO_MANY_REQUESTS) {
           router.refusedRead(coordinator, nowNanos);
           tryRoomier(nowNanos);

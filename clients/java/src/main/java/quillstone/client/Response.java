@@ -50,6 +50,11 @@ public record Response(int status, byte[] body) {
     }
   }
 
+  /** Whether the node, having been held up, refused only because its client might have gone. */
+  boolean doubtsItsClient() {
+    return status == Call.TOO_MANY_REQUESTS && text().contains("its client may have given up");
+  }
+
   /** Of the answer to a bulk of one takedown, the answer that it would have got by itself. */
   Response ofOnlyTakedown() {
     try {

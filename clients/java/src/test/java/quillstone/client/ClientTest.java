@@ -388,6 +388,15 @@ class ClientTest {
   }
 
   @Test
+  void aWriteGoesRoundNodesThatHaveJustWokenAndDoubtItsClient() throws IOException {
+    HttpHandler woken =
+        reply(429, "{\"error\":{\"reason\":\"so long that its client may have given up\"}}");
+    connectToThreeThatInTurn(woken, woken, status(201));
+
+    assertThat(client.put("a", SOURCE).join().status()).isEqualTo(201);
+  }
+
+  @Test
   void anUnknownOutcomeAndAnOverloadAreLeftToTheCaller() throws IOException {
     connectToThreeThatInTurn(status(500), status(429), status(200));
 

@@ -29,6 +29,9 @@ final class Cover {
 
   private static final long MOST_TOLL_NANOS = MILLISECONDS.toNanos(40);
 
+  /** Being chosen counts as this much wait, so that leaves take turns while none has a queue. */
+  private static final long USE_NANOS = MILLISECONDS.toNanos(10);
+
   /** A longer wait is a stall, and a longer gap between ticks says nothing more of the waits. */
   private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(60);
 
@@ -156,7 +159,8 @@ final class Cover {
     for (int leaf = 0; leaf < tolls.length; leaf++) {
       Peer peer = leaves.get(leaf);
       if (!peer.is(State.SILENT, nowNanos)) {
-        tolls[leaf] += (long) (gain * Math.min(MOST_WAIT_NANOS, peer.wait.nanos(nowNanos)));
+        long waitNanos = Math.min(MOST_WAIT_NANOS, peer.wait.nanos(nowNanos));
+        tolls[leaf] += (long) (gain * (waitNanos + (peer.isSpared ? 0 : USE_NANOS)));
         sumNanos += tolls[leaf];
         live++;
       }

@@ -41,8 +41,6 @@ final class ShardQueue {
   /** That is less than the risk of going back to a leaf that has failed the shards. */
   private static final long SPARED_FOR_REPEAT_NANOS = MILLISECONDS.toNanos(23);
 
-  private static final int SLOWER_WITH_SMALL_JOBS = 4;
-
   private final ShardSet shards;
   private final List<Peer> peers;
   private final HedgeBudget budget;
@@ -249,13 +247,13 @@ final class ShardQueue {
         least == Long.MAX_VALUE || allAre(State.STUCK, nowNanos) ? 0 : least, nowNanos);
   }
 
-  /** What giving the peer the latest new task would risk. */
+  /** What giving the peer the latest new task, or the oldest repeat, would risk. */
   long riskNanos(Peer peer) {
     int index = peers.indexOf(peer);
-    if (!whole.isEmpty()) {
-      return riskNanos(new Attempt(whole.getLast(), shards, Reason.FIRST), index);
-    }
-    return firsts.isEmpty() ? 0 : riskNanos(firsts.getLast(), index);
+    makeWholeAttempts();
+    return Math.max(
+        firsts.isEmpty() ? 0 : riskNanos(firsts.getLast(), index),
+        repeats.isEmpty() ? 0 : riskNanos(repeats.getFirst(), index));
   }
 
   /** Whether some peer is worth waiting for, though none can be asked now. */
@@ -311,7 +309,7 @@ final class ShardQueue {
     }
     long fullNanos =
         Math.max(FULL_NANOS, FULL_TICKS * (batchNanos.getAsLong() - FULL_NANOS)) / peers.size();
-    long slowerNanos = hasSmallJobs ? SLOWER_WITH_SMALL_JOBS * MESSAGE_NANOS : MESSAGE_NANOS;
+    long slowerNanos = hasSmallJobs ? 4 * MESSAGE_NANOS : MESSAGE_NANOS;
     return (int) Math.ceil(Math.min(fullNanos / ownNanos, slowerNanos / (ownNanos - leastNanos)));
   }
 
@@ -332,7 +330,8 @@ final class ShardQueue {
       int index = turns.inLine(i);
       Peer peer = peers.get(index);
       if (eligible.test(peer)) {
-        long nanos = peer.lateNanos(nowNanos) + backlogNanos(peer, attempt) + riskNanos(attempt, index);
+        long nanos =
+            peer.lateNanos(nowNanos) + backlogNanos(peer, attempt) + riskNanos(attempt, index);
         if (nanos < least) {
           least = nanos;
           best = peer;

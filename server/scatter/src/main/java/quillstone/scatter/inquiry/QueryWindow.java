@@ -36,7 +36,7 @@ final class QueryWindow {
    */
   private static final double TOLERATED_SHARE = 0.01;
 
-  private static final double RISE = 0.3;
+  private static final double RISE = 0.1;
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** A low rate says little of the capacity, so it has these until searches are lost in a queue. */

@@ -17,7 +17,14 @@ import quillstone.testkit.world.World;
  * @param noisy whether machines stall, and the HTTP layer keeps its real margin
  * @param relays how many machines are only relays
  */
-record Hosts(Cost asker, Cost leaf, long jobNanos, long pieceNanos, double costWithoutFloor, boolean noisy, int relays) {
+record Hosts(
+    Cost asker,
+    Cost leaf,
+    long jobNanos,
+    long pieceNanos,
+    double costWithoutFloor,
+    boolean noisy,
+    int relays) {
   /** The processor time for a message, in or out, and for each of its items. */
   record Cost(long messageNanos, long itemNanos) {}
 

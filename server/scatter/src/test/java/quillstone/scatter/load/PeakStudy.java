@@ -40,13 +40,26 @@ class PeakStudy {
 
   @Test
   void faults() {
-    String named = System.getProperty("faults");
-    Stream<PeakFault> faults =
-        named == null
-            ? Stream.of(PeakFault.values())
-            : Arrays.stream(named.split(",", -1)).map(PeakFault::valueOf);
     System.out.println("| fault " + Peak.HEADER + " last miss, ms |");
-    faults.parallel().map(this::row).forEachOrdered(System.out::println);
+    named().parallel().map(this::row).forEachOrdered(System.out::println);
+  }
+
+  @Test
+  void yardstick() {
+    System.out.println("| fault " + Yardstick.HEADER);
+    int rate = Integer.getInteger("rate", 25_000);
+    int seconds = Integer.getInteger("seconds", 4);
+    named()
+        .parallel()
+        .map(f -> "| " + f + " " + Yardstick.run(rate, f, seconds, Long.getLong("seed", 1)).row())
+        .forEachOrdered(System.out::println);
+  }
+
+  private static Stream<PeakFault> named() {
+    String named = System.getProperty("faults");
+    return named == null
+        ? Stream.of(PeakFault.values())
+        : Arrays.stream(named.split(",", -1)).map(PeakFault::valueOf);
   }
 
   private String row(PeakFault fault) {

@@ -23,7 +23,12 @@ import quillstone.testkit.world.FixedBeat;
  * @param busy the share of their time that the leaves worked
  */
 record Yardstick(
-    List<Call> calls, double firstJobs, double repeats, double searches, double busy, double busiest) {
+    List<Call> calls,
+    double firstJobs,
+    double repeats,
+    double searches,
+    double busy,
+    double busiest) {
   static final String HEADER =
       "| missed | refused | p50 ms | p99 ms | first jobs | repeats | searches | busy | busiest |";
 
@@ -89,7 +94,8 @@ record Yardstick(
 
   /** A row under {@link #HEADER}. */
   String row() {
-    long[] waits = calls.stream().filter(c -> !c.shed).mapToLong(c -> c.tookNanos).sorted().toArray();
+    long[] waits =
+        calls.stream().filter(c -> !c.shed).mapToLong(c -> c.tookNanos).sorted().toArray();
     return String.format(
         Locale.ROOT,
         "| %.3f%% | %.3f%% | %.0f | %.0f | %.1f | %.1f | %.1f%% | %.0f%% | %.0f%% |",
