@@ -62,6 +62,10 @@ final class Liveness {
     return trip.nanos(nowNanos) >= SILENT_NANOS;
   }
 
+  boolean isNear(long nowNanos) {
+    return tripNanos(nowNanos) < SILENT_NANOS;
+  }
+
   /** About how often it has lately been silent, and come back. */
   double silences(long nowNanos) {
     return silences * StrictMath.exp(-sinceSilence.nanos(nowNanos) / MEMORY_NANOS);

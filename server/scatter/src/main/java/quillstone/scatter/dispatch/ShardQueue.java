@@ -171,9 +171,9 @@ final class ShardQueue {
     return !any(peer -> !peer.is(orWorse, nowNanos));
   }
 
-  /** Whether every peer trails its probes. */
+  /** Whether some peer trails its probe, and the others did so when last probed. */
   boolean isUnreached(long nowNanos) {
-    return !any(peer -> !peer.liveness.lags(nowNanos));
+    return any(peer -> peer.liveness.lags(nowNanos)) && !any(peer -> peer.liveness.isNear(nowNanos));
   }
 
   /** Whether a fellow of the leaf has no queue as long as this. */

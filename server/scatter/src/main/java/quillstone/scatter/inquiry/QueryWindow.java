@@ -37,6 +37,9 @@ final class QueryWindow {
   private static final double TOLERATED_SHARE = 0.01;
 
   private static final double RISE = 0.1;
+
+  /** It rises faster only once no search has run out for this long. */
+  private static final long CALM_NANOS = MILLISECONDS.toNanos(50);
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** A low rate says little of the capacity, so it has these until searches are lost in a queue. */
@@ -72,10 +75,12 @@ final class QueryWindow {
   private double ended;
 
   private long endedNanos;
+  private long ranOutNanos;
   private long lastNanos;
 
   QueryWindow(long nowNanos) {
     endedNanos = nowNanos;
+    ranOutNanos = nowNanos;
     lastNanos = nowNanos;
     queues = new RecentPeak(QUEUE_MEMORY_NANOS, nowNanos);
   }
@@ -88,7 +93,8 @@ final class QueryWindow {
     recentQueueNanos = queues.with(queueNanos, nowNanos);
     holdNanos =
         NOTICE_NANOS + recentQueueNanos + QUEUES_HELD * Math.max(0, recentQueueNanos - QUEUE_NANOS);
-    double rise = seesQueue() && refusals.showOverload(nowNanos) ? TOLERATED_SHARE : RISE;
+    boolean strained = refusals.showOverload(nowNanos) || nowNanos - ranOutNanos < CALM_NANOS;
+    double rise = seesQueue() && strained ? TOLERATED_SHARE : RISE;
     aimNanos = Math.min(MOST_AIM_NANOS, aimNanos + rise * gapNanos);
     while (!places.isEmpty() && nowNanos - places.getFirst().takenNanos >= holdNanos) {
       free(places.removeFirst());
@@ -139,6 +145,7 @@ final class QueryWindow {
     ended = ended * (1 - Math.min(lastNanos - endedNanos, NOTICE_NANOS) / MEMORY_NANOS) + 1;
     endedNanos = lastNanos;
     if (ranOut && seesQueue()) {
+      ranOutNanos = lastNanos;
       aimNanos = Math.max(LEAST_AIM_NANOS, aimNanos - MEMORY_NANOS / Math.max(AT_REST, ended));
     }
   }
