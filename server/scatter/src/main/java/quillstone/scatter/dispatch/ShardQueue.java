@@ -173,7 +173,8 @@ final class ShardQueue {
 
   /** Whether some peer trails its probe, and the others did so when last probed. */
   boolean isUnreached(long nowNanos) {
-    return any(peer -> peer.liveness.lags(nowNanos)) && !any(peer -> peer.liveness.isNear(nowNanos));
+    return any(peer -> peer.liveness.lags(nowNanos))
+        && !any(peer -> peer.liveness.isNear(nowNanos));
   }
 
   /** Whether a fellow of the leaf has no queue as long as this. */

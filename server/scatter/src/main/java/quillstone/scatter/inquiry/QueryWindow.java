@@ -40,6 +40,7 @@ final class QueryWindow {
 
   /** It rises faster only once no search has run out for this long. */
   private static final long CALM_NANOS = MILLISECONDS.toNanos(50);
+
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** A low rate says little of the capacity, so it has these until searches are lost in a queue. */
