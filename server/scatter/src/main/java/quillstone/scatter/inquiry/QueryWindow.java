@@ -15,8 +15,13 @@ final class QueryWindow {
   /** A queue is seen only this long after it has formed, so a place is held that much longer. */
   private static final long NOTICE_NANOS = MILLISECONDS.toNanos(25);
 
-  /** A place is held for so many times more of a queue, so one of 28 ms fills the aim. */
-  private static final int QUEUES_HELD = 5;
+  /**
+   * A place is held for twice a short queue, which may have grown since it was seen, and for so
+   * many times the rest of a long one. So one of 28 ms fills the aim.
+   */
+  private static final int QUEUES_HELD = 6;
+
+  private static final long SHORT_NANOS = MILLISECONDS.toNanos(15);
 
   /** A queue counts for one to two of these. Any longer, and refusals outlast their cause. */
   private static final long QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(30);
@@ -93,7 +98,8 @@ final class QueryWindow {
     lastNanos = nowNanos;
     recentQueueNanos = queues.with(queueNanos, nowNanos);
     holdNanos =
-        NOTICE_NANOS + recentQueueNanos + QUEUES_HELD * Math.max(0, recentQueueNanos - QUEUE_NANOS);
+        NOTICE_NANOS
+            + Math.max(2 * recentQueueNanos, QUEUES_HELD * (recentQueueNanos - SHORT_NANOS));
     boolean strained = refusals.showOverload(nowNanos) || nowNanos - ranOutNanos < CALM_NANOS;
     double rise = seesQueue() && strained ? TOLERATED_SHARE : RISE;
     aimNanos = Math.min(MOST_AIM_NANOS, aimNanos + rise * gapNanos);

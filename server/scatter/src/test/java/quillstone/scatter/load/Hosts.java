@@ -57,9 +57,9 @@ record Hosts(
   static Hosts yardstick(int weight) {
     return new Hosts(
         new Cost(32 * MICROS, weight * 750L),
-        new Cost(40 * MICROS, weight * 4 * MICROS),
-        weight * 105 * MICROS,
-        weight * 90 * MICROS,
+        new Cost(40 * MICROS, 4 * MICROS * weight),
+        105 * MICROS * weight,
+        90 * MICROS * weight,
         1.3,
         true,
         0);
