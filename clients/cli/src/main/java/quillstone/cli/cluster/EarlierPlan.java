@@ -40,30 +40,36 @@ record EarlierPlan(Path folder, Map<String, Map<String, String>> nodes) {
     return new EarlierPlan(folder, nodes);
   }
 
-  /** The places of the cluster's controllers, or none in a new folder. */
-  List<Layout.Place> controllersAmong(HostList list) throws IOException {
-    var sets = nodes.values().stream().map(EarlierPlan::controllersIn).toList();
-    if (sets.stream().map(Set::copyOf).distinct().count() > 1) {
-      throw refusal(
-          "its files name different controllers: remove those that are not the cluster's");
-    }
+  /** The places of those that are named, or else of the earlier plan's controllers, if any. */
+  List<Layout.Place> controllersAmong(HostList list, List<String> named) throws IOException {
     var kept = new ArrayList<Layout.Place>();
-    for (String name : sets.isEmpty() ? List.<String>of() : sets.getFirst()) {
-      kept.add(
-          list.places().stream()
-              .filter(place -> place.name().equals(name))
-              .findFirst()
-              .orElseThrow(() -> refusal("the controller " + name + " must stay in the list")));
-    }
-    for (Layout.Place place : kept.isEmpty() ? List.<Layout.Place>of() : list.places()) {
-      Set<Role> roles = list.roles().get(place);
-      if (roles != null && roles.contains(Role.CONTROLLER) != kept.contains(place)) {
-        throw refusal(
-            "the controllers are %s, so %s cannot gain or lose that role"
-                .formatted(sets.getFirst(), place.name()));
+    for (String name : named.isEmpty() ? controllersOf(list) : named) {
+      Layout.Place place =
+          list.places().stream().filter(each -> each.name().equals(name)).findFirst().orElse(null);
+      Set<Role> roles = place == null ? null : list.roles().get(place);
+      if (place == null || (roles != null && !roles.contains(Role.CONTROLLER))) {
+        throw new IOException(
+            "the controller %s must stay in the list, with that role. If `controllers set` has changed them, name them with --controllers"
+                .formatted(name));
       }
+      kept.add(place);
     }
     return kept;
+  }
+
+  /** The file of a host that has left the list is not written again, and may name former ones. */
+  private List<String> controllersOf(HostList list) throws IOException {
+    List<String> listed = list.places().stream().map(Layout.Place::name).toList();
+    boolean anyStays = listed.stream().anyMatch(nodes::containsKey);
+    var sets =
+        nodes.entrySet().stream()
+            .filter(node -> !anyStays || listed.contains(node.getKey()))
+            .map(node -> controllersIn(node.getValue()))
+            .toList();
+    if (sets.stream().map(Set::copyOf).distinct().count() > 1) {
+      throw refusal("its files name different controllers: name the cluster's with --controllers");
+    }
+    return sets.isEmpty() ? List.of() : sets.getFirst();
   }
 
   /** Fails unless the node can start on these settings in the earlier plan's cluster. */

@@ -33,6 +33,9 @@ final class Layout {
 
   private final Map<Role, List<Place>> holders = new EnumMap<>(Role.class);
 
+  /** The other holders of their role are spares. */
+  private final List<Place> voters;
+
   /**
    * @param given the places whose roles the operator chose. The others hold data, and take any role
    *     that none of these has.
@@ -78,12 +81,15 @@ final class Layout {
             case RELAY -> Stream.concat(chosen.stream(), free.stream().limit(relayCount)).toList();
           });
     }
+    voters =
+        controllers.isEmpty() ? with(Role.CONTROLLER) : controllers.stream().distinct().toList();
     if (with(Role.DATA).size() < Group.REPLICAS) {
       throw new IllegalArgumentException(
           "a cluster needs at least 3 nodes that hold data, one for each replica");
     }
-    if (!Set.of(MIN_CONTROLLERS, MAX_CONTROLLERS).contains(with(Role.CONTROLLER).size())) {
-      throw new IllegalArgumentException("a cluster needs 3 or 5 controllers");
+    if (!Set.of(MIN_CONTROLLERS, MAX_CONTROLLERS).contains(voters.size())) {
+      throw new IllegalArgumentException(
+          "a cluster needs 3 or 5 controllers: if more have the role, name the voters with --controllers");
     }
     if (with(Role.COORDINATOR).isEmpty()) {
       throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
@@ -102,7 +108,7 @@ final class Layout {
 
   /** Fails if the loss of one rack would leave no majority of the controllers. */
   void requireControllersSpread() {
-    List<String> racks = with(Role.CONTROLLER).stream().map(Place::rack).toList();
+    List<String> racks = voters.stream().map(Place::rack).toList();
     for (String rack : racks) {
       if (Collections.frequency(racks, rack) > racks.size() / 2) {
         throw new IllegalArgumentException(
@@ -110,6 +116,13 @@ final class Layout {
                 .formatted(rack));
       }
     }
+  }
+
+  List<String> spares() {
+    return with(Role.CONTROLLER).stream()
+        .filter(p -> !voters.contains(p))
+        .map(Place::name)
+        .toList();
   }
 
   int relays() {
@@ -132,9 +145,7 @@ final class Layout {
     settings.putAll(identity(place, roles));
     settings.put(
         "controllers",
-        with(Role.CONTROLLER).stream()
-            .map(c -> c.name + "=" + c.host + ":" + c.nodePort)
-            .collect(joining(",")));
+        voters.stream().map(c -> c.name + "=" + c.host + ":" + c.nodePort).collect(joining(",")));
     settings.put("founding-nodes", Integer.toString(with(Role.DATA).size()));
     settings.put("copysets", Integer.toString(collection.copysets));
     settings.put("restoring", Boolean.toString(collection.restoring));

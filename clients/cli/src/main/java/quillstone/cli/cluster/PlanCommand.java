@@ -56,6 +56,14 @@ final class PlanCommand implements Callable<Integer> {
   int coordinators = Layout.DEFAULT_COORDINATORS;
 
   @Option(
+      names = "--controllers",
+      split = ",",
+      paramLabel = "NODE",
+      description =
+          "The three or five that vote, as after `controllers set`. Other nodes with the role are spares.")
+  List<String> voters = List.of();
+
+  @Option(
       names = "--port",
       paramLabel = "P",
       description = "The first port on each host. A node takes two.")
@@ -82,10 +90,11 @@ final class PlanCommand implements Callable<Integer> {
     HostList list = HostList.read(hosts, port);
     List<Layout.Place> places = list.places();
     EarlierPlan earlier = EarlierPlan.in(out);
-    List<Layout.Place> controllers = earlier.controllersAmong(list);
+    boolean isNew = earlier.nodes().isEmpty();
+    List<Layout.Place> controllers = earlier.controllersAmong(list, voters);
     var layout = new Layout(places, list.roles(), controllers, coordinators, 0);
     layout.requireReplicasSpread();
-    if (controllers.isEmpty()) {
+    if (isNew) {
       layout.requireControllersSpread();
     }
     var planned = new LinkedHashMap<String, Map<String, String>>();
@@ -96,7 +105,7 @@ final class PlanCommand implements Callable<Integer> {
     }
     Files.createDirectories(out);
     if (collection.mapping != null) {
-      if (!controllers.isEmpty() && !collection.hasMappingOf(out.resolve(MAPPING))) {
+      if (!isNew && !collection.hasMappingOf(out.resolve(MAPPING))) {
         throw earlier.refusal("its " + MAPPING + " has other fields than --mapping");
       }
       Files.write(out.resolve(MAPPING), collection.mappingJson(collection.mapping));
@@ -120,6 +129,11 @@ final class PlanCommand implements Callable<Integer> {
         "Nodes in each rack: "
             + places.stream().collect(groupingBy(Layout.Place::rack, TreeMap::new, counting())));
     earlier.changesIn(planned).forEach(System.out::println);
+    if (!layout.spares().isEmpty()) {
+      System.out.printf(
+          "Spare controllers: %s. To seat one, run `controllers set`, and then this with --controllers.%n",
+          String.join(", ", layout.spares()));
+    }
     if (layout.relays() < layout.relaysNeeded()) {
       System.out.printf(
           "A cluster of this size needs %d relays, and the list has %d. Add hosts in different"

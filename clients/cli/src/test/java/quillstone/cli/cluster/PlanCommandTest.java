@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,11 +47,32 @@ class PlanCommandTest {
             });
   }
 
+  @Test
+  void aLaterPlanAddsSparesAndFollowsAChangeOfTheSet() throws IOException {
+    plan(THREE + ";s4 d");
+    plan(THREE + ";s4 d;c1 a controller");
+    assertThat(EarlierPlan.in(out()).nodes().get("c1"))
+        .containsEntry("roles", "controller")
+        .containsEntry("controllers", "s1=s1:9401,s2=s2:9401,s3=s3:9401");
+
+    String later = "s2 b;s3 c;s4 d;c1 a controller";
+    plan(later, "--controllers=c1,s2,s4");
+    plan(later + ";s5 a");
+
+    Map<String, Map<String, String>> nodes = EarlierPlan.in(out()).nodes();
+    for (String node : List.of("s2", "s3", "s4", "s5", "c1")) {
+      assertThat(nodes.get(node)).containsEntry("controllers", "c1=c1:9401,s2=s2:9401,s4=s4:9401");
+      assertThat(nodes.get(node).get("roles").contains("controller"))
+          .isEqualTo(node.matches("c1|s2|s4"));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "s1 a;s2 b;s4 c, --port=9400, s3 must stay",
-    "s1 a data;s2 b;s3 c, --port=9400, s1 cannot gain or lose",
-    THREE + ";s4 d controller, --port=9400, s4 cannot gain or lose",
+    "s1 a data;s2 b;s3 c, --port=9400, s1 must stay",
+    THREE + ", --controllers=s1, 3 or 5",
+    THREE + ", --controllers=s9, s9 must stay",
     THREE + ", --shards=5, shards=12",
     THREE + ", --collection=other, collection=archive",
     THREE + ", --set=data=/elsewhere, data=/d/s1"
