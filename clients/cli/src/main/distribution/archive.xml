@@ -33,5 +33,16 @@
     <file>
       <source>src/main/distribution/quillstone.service</source>
     </file>
+    <file>
+      <source>src/main/distribution/Containerfile</source>
+    </file>
+    <file>
+      <source>src/main/distribution/kubernetes.yml</source>
+    </file>
+    <file>
+      <source>src/main/distribution/kubernetes</source>
+      <outputDirectory>bin</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
 </assembly>
