@@ -23,6 +23,15 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A standby lacks takedowns, or takes none. Run quillstone standby status."}
+      - alert: QuillstoneTakedownsFailing
+        expr: sum by (job) (increase(quillstone_takedowns_failed_total[5m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A takedown has failed. See that its client has sent it again."}
+      - alert: QuillstoneNodeStalls
+        expr: max by (job, instance) (rate(quillstone_loop_late_seconds_sum[5m])) > 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The node is up, but one of its loops is held up for a fifth of the time."}
       - alert: QuillstoneNodeDown
         expr: max by (job, node) (quillstone_cluster_node_down) == 1
         for: 5m

@@ -19,6 +19,8 @@ tests:
       - {series: 'quillstone_search_queries_total{job="quillstone",outcome="complete"}', values: 0+10000x30}
       - {series: 'quillstone_search_queries_total{job="quillstone",outcome="partial"}', values: 0+5x30}
       - {series: 'quillstone_replica_lag_seconds{job="quillstone"}', values: 3x30}
+      - {series: 'quillstone_takedowns_failed_total{job="quillstone"}', values: 2x10 _x3 0x20}
+      - {series: 'quillstone_loop_late_seconds_sum{job="quillstone",loop="replica"}', values: 0+1x10 _x3 30+1x20}
     promql_expr_test:
       - expr: count_over_time(ALERTS{alertstate="firing"}[30m])
         eval_time: 30m
@@ -45,6 +47,8 @@ tests:
       - {series: 'quillstone_search_queries_total{job="quillstone",outcome="complete"}', values: 0+10000x30}
       - {series: 'quillstone_search_queries_total{job="quillstone",outcome="shed"}', values: 0+20x30}
       - {series: 'quillstone_replica_lag_seconds{job="quillstone"}', values: 0x5 0+60x25}
+      - {series: 'quillstone_takedowns_failed_total{job="quillstone"}', values: 0 1x30}
+      - {series: 'quillstone_loop_late_seconds_sum{job="quillstone",loop="replica"}', values: 0+20x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -52,12 +56,14 @@ tests:
           - {labels: '{alertname="QuillstoneHealthRed"}', value: 1}
           - {labels: '{alertname="QuillstoneShardsWithoutMajority"}', value: 1}
           - {labels: '{alertname="QuillstoneTakedownsNotOffsite"}', value: 1}
+          - {labels: '{alertname="QuillstoneTakedownsFailing"}', value: 1}
           - {labels: '{alertname="QuillstoneDiskNearlyFull"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing",severity="warning"})
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="QuillstoneHealthNotGreen"}', value: 1}
           - {labels: '{alertname="QuillstoneNodeDown"}', value: 1}
+          - {labels: '{alertname="QuillstoneNodeStalls"}', value: 1}
           - {labels: '{alertname="QuillstoneBackupOld"}', value: 1}
           - {labels: '{alertname="QuillstoneNotScraped"}', value: 1}
           - {labels: '{alertname="QuillstoneDiskLow"}', value: 1}

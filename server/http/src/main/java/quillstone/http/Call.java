@@ -150,6 +150,7 @@ final class Call {
               arrivalNanos,
               pass.elapsedMillis(),
               pass.callId(),
+              pass.opaqueId(),
               pass.cluster(),
               channel.eventLoop(),
               workers,

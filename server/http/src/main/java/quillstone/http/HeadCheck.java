@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadCheck {
   private static final String ELAPSED = "Quillstone-Elapsed-Millis";
   private static final String CALL = "Quillstone-Call";
+  private static final String OPAQUE_ID = "X-Opaque-Id";
   private static final String CLUSTER = "Quillstone-Cluster";
   private static final String LAST_SEGMENT = "Quillstone-Last-Segment";
 
@@ -40,6 +41,7 @@ final class HeadCheck {
       @Nullable PathFilter filter,
       long elapsedMillis,
       long callId,
+      @Nullable String opaqueId,
       @Nullable String cluster) {
     Route route() {
       return endpoint.route();
@@ -115,6 +117,7 @@ final class HeadCheck {
         PathFilter.of(parameters),
         number(head.headers(), ELAPSED, Integer.MAX_VALUE),
         number(head.headers(), CALL, Long.MAX_VALUE),
+        head.headers().get(OPAQUE_ID),
         cluster);
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalNanos on the {@code clock}, when its last byte reached this machine
  * @param elapsedMillis how long its client says that it had waited for an earlier attempt
  * @param callId the number that its client gives to every attempt of this one call, or 0
+ * @param opaqueId its client's {@code X-Opaque-Id}, for the log
  * @param cluster the {@code cluster_uuid} of the cluster that serves it, once the node has joined
  * @param loop the connection's event loop, which must not be blocked
  * @param workers its lane's threads, for what would hold the loop up
@@ -29,6 +30,7 @@ public record Request(
     long arrivalNanos,
     long elapsedMillis,
     long callId,
+    @Nullable String opaqueId,
     @Nullable String cluster,
     ScheduledExecutorService loop,
     Executor workers,

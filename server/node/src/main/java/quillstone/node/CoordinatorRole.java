@@ -146,7 +146,7 @@ final class CoordinatorRole {
         new CollectionService.Means(
             controllers,
             coordinator::documentsOf,
-            WritePath::of,
+            WritePath.measuredIn(metrics),
             searches::searchesOf,
             searches.gate(),
             listings,

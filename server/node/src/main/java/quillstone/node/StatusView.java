@@ -65,6 +65,7 @@ record StatusView(ControlClient control, CollectionSpec configured) implements C
         id.equals(leader),
         assigned,
         node.replicas().serving().intersect(assigned),
-        requireNonNullElse(node.leaving(), ShardSet.EMPTY));
+        requireNonNullElse(node.leaving(), ShardSet.EMPTY),
+        node.draining());
   }
 }

@@ -1,5 +1,7 @@
 package quillstone.records;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.LongSupplier;
 import quillstone.api.index.DynamicDocuments;
 import quillstone.model.document.Documents;
@@ -17,6 +19,18 @@ import quillstone.records.reindex.HandoverGate;
 /** All that stands between a write or a read by id and the coordinator that runs it. */
 public final class WritePath {
   private WritePath() {}
+
+  /** Each path {@link #of} a collection, with a count of the clients' takedowns that fail. */
+  public static CollectionService.Path measuredIn(MeterRegistry meters) {
+    Counter failed =
+        Counter.builder("quillstone.takedowns.failed")
+            .description("Takedowns that were refused for the moment, or whose outcome is unknown")
+            .register(meters);
+    return (service, entry, entrance) -> {
+      Documents path = of(service, entry, entrance);
+      return entrance == Entrance.CLIENT ? new CountedTakedowns(path, failed) : path;
+    };
+  }
 
   /** From the inside out, so a call passes the last line first. */
   public static Documents of(CollectionService service, CollectionEntry entry, Entrance entrance) {

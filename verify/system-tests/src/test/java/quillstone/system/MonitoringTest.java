@@ -106,6 +106,29 @@ class MonitoringTest {
   }
 
   @Test
+  void aSlowSearchIsTracedToItsRequest() {
+    List<Http> nodes = cluster.names().stream().map(cluster::http).toList();
+    String slow = "{\"kind\":\"slow_shards\",\"share\":1,\"delay_ms\":300}";
+    nodes.forEach(node -> assertThat(node.send("POST", "/_faults", slow).status()).isEqualTo(200));
+    Path log = cluster.folder().resolve("n1.log");
+    var traced =
+        Pattern.compile(
+            "(?s)search (\\w+) took .*search \\1 was complete after \\d+ ms, for index \\[archive], key \\[anonymous], X-Opaque-Id \\[page-7]");
+    try {
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> {
+                String url = http.url() + "/archive/_search?q=words&timeout=1m";
+                Program.run("curl", "--noproxy", "*", "-s", "-H", "X-Opaque-Id: page-7", url);
+                return traced.matcher(Files.readString(log)).find();
+              });
+    } finally {
+      nodes.forEach(node -> node.send("DELETE", "/_faults", ""));
+    }
+  }
+
+  @Test
   void theAlertRulesFireWhenTheyShould() {
     assumeTrue(Program.run("bash", "-c", "command -v promtool").exitCode() == 0, "needs promtool");
     assertThat(
@@ -121,7 +144,7 @@ class MonitoringTest {
     assertThat(Pattern.compile("quillstone_\\w+").matcher(rules).results().map(MatchResult::group))
         .filteredOn(name -> !name.contains("certificate") && !name.endsWith("node_down"))
         .hasSizeGreaterThan(10)
-        .allMatch(name -> metrics.contains("# TYPE " + name + " "));
+        .allMatch(name -> metrics.contains("# TYPE " + name.replaceFirst("_sum$", "") + " "));
     assertThat(http.metric("quillstone_index_documents")).isEqualTo(12);
   }
 
@@ -135,6 +158,9 @@ class MonitoringTest {
     assertThat(json("/_stats").at("/_shards/successful").asInt()).isEqualTo(12);
     cluster.kill("n2");
     awaitMetrics("health{status=\"red\"} 1.0", "nodes{state=\"down\"} 2.0", "without_majority 6.0");
+    assertThat(http.metric("quillstone_takedowns_failed_total")).isZero();
+    assertThat(http.send("POST", "/archive/_takedown/filing-1", "{}").status()).isIn(500, 503);
+    assertThat(http.metric("quillstone_takedowns_failed_total")).isEqualTo(1);
   }
 
   private static void awaitMetrics(String... lines) {

@@ -84,6 +84,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     Future<?> backstop = backstop(request, search, cutoffNanos + graceNanos, answer);
     return answer.thenApplyAsync(
         done -> {
+          SlowRequests.OF_NODE.note(request, search, done);
           boolean behind = !backstop.cancel(false) && ScrollRun.addedNanos(searches) == 0;
           // Half of the margin is for sending. A result that a pause has made late already
           // still gets the usual time to be written, as a refusal would be late too.

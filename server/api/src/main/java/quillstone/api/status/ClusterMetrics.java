@@ -67,7 +67,7 @@ public final class ClusterMetrics {
     // Only for those that are down: every node's on every coordinator would be a million series.
     absent.register(
         snapshot.nodes().stream()
-            .filter(node -> !node.up())
+            .filter(Node::isMissed)
             .map(Node::id)
             .map(id -> MultiGauge.Row.of(Tags.of("node", id.name()), 1))
             .toList());

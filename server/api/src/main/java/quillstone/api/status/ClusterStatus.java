@@ -8,6 +8,7 @@ import quillstone.http.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -78,7 +79,23 @@ public interface ClusterStatus {
       boolean leader,
       ShardSet assigned,
       ShardSet started,
-      ShardSet leaving) {
+      ShardSet leaving,
+      boolean draining) {
+    public Node(
+        Member member,
+        boolean up,
+        boolean leader,
+        ShardSet assigned,
+        ShardSet started,
+        ShardSet leaving) {
+      this(member, up, leader, assigned, started, leaving, false);
+    }
+
+    /** Whether it is away, though the cluster has a use for it. */
+    boolean isMissed() {
+      return !up && !(draining && assigned.isEmpty() && !member.has(Role.CONTROLLER));
+    }
+
     public NodeId id() {
       return member.id();
     }

@@ -42,4 +42,23 @@ class ClusterMetricsTest {
     metrics.refresh();
     assertThat(meters.get("quillstone.cluster.nodes").tag("state", "up").gauge().value()).isOne();
   }
+
+  @Test
+  void aDrainedNodeThatIsStoppedIsNotMissed() {
+    var nodes = List.of(away("drained", ShardSet.EMPTY), away("draining", ShardSet.of(0)));
+    var meters = new SimpleMeterRegistry();
+
+    new ClusterMetrics(
+            () -> completedFuture(new Snapshot(ARCHIVE, nodes, List.of(), List.of())), meters)
+        .refresh();
+
+    assertThat(meters.get("quillstone.cluster.node.down").gauges())
+        .extracting(gauge -> gauge.getId().getTag("node"))
+        .containsExactly("draining");
+  }
+
+  private static Node away(String name, ShardSet assigned) {
+    var member = new Member(new NodeId(name), "r1", List.of(Role.DATA), "h:1", "http://h:2");
+    return new Node(member, false, false, assigned, ShardSet.EMPTY, ShardSet.EMPTY, true);
+  }
 }

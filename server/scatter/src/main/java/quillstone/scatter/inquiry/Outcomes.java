@@ -1,8 +1,8 @@
 package quillstone.scatter.inquiry;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quillstone.model.search.SlowSearches.brief;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,20 +19,18 @@ import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Search;
+import quillstone.model.search.SlowSearches;
 import quillstone.scatter.inquiry.Timeline.Stage;
 
 /** Counts how queries end, and logs the slow ones. */
 final class Outcomes {
-  private static final Logger SLOW_LOG = LoggerFactory.getLogger("quillstone.search.slow");
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(150);
+  private static final Logger SLOW_LOG = LoggerFactory.getLogger(SlowSearches.LOGGER);
 
   /** When one query is slow, thousands are. The log takes one in this time. */
   private static final long LOG_GAP_NANOS = SECONDS.toNanos(1);
 
   /** More than one shard in so many. */
   private static final int MANY_SHARDS = 10;
-
-  private static final int MAX_LOGGED_CHARS = 500;
 
   private final Counter complete;
   private final Counter partial;
@@ -111,7 +109,7 @@ final class Outcomes {
       boolean many = MANY_SHARDS * missing.size() > missing.size() + coverage.covered().size();
       (lacksOnlyStragglers ? lackingFew : many ? lackingMany : lackingSome).increment();
     }
-    if (missing.isEmpty() && tookNanos < SLOW_NANOS) {
+    if (missing.isEmpty() && tookNanos < SlowSearches.SLOW_NANOS) {
       return;
     }
     if (hasLogged && nowNanos - loggedNanos < LOG_GAP_NANOS) {
@@ -119,7 +117,8 @@ final class Outcomes {
       return;
     }
     SLOW_LOG.info(
-        "took {} ms, slow shards [{}], missing shards [{}], stages [{}], {} others since the last line: {}",
+        "search {} took {} ms, slow shards [{}], missing shards [{}], stages [{}], {} others since the last line: {}",
+        SlowSearches.numberOf(search),
         NANOSECONDS.toMillis(tookNanos),
         brief(laggards.get()),
         brief(missing),
@@ -140,13 +139,5 @@ final class Outcomes {
               "quillstone.search.stage.seconds", "outcome", outcome, "stage", stage.tag()));
     }
     return counters;
-  }
-
-  /** One line of bounded length, whatever the user's text holds. */
-  private static String brief(Object value) {
-    String text = value.toString();
-    String start =
-        text.length() > MAX_LOGGED_CHARS ? text.substring(0, MAX_LOGGED_CHARS) + "…" : text;
-    return start.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ");
   }
 }
