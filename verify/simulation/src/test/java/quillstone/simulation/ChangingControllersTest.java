@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.control.ControlClient;
@@ -23,9 +24,13 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.model.search.Answer;
 import quillstone.simulation.cluster.Shape;
+import quillstone.simulation.oracle.Filing;
 import quillstone.testkit.world.Fabric;
 
 /** The real reads and the real leader, over a model of the log, while the controllers change. */
@@ -65,6 +70,32 @@ class ChangingControllersTest {
     script.world.machine(Y).resume();
 
     assertThat(script.world.await(control(Y).read(5 * SECONDS)).groups().marks()).isNotEmpty();
+  }
+
+  /** With a replica that lags, each takedown needs a mark, and each search the marks. */
+  @Test
+  void threeBecomeFiveAndThreeOthersWithNoPartialAnswerAndNoFailedTakedown() {
+    change(FIRST);
+    var _ = script.fabric.starve(C, Traffic.CHANGES);
+    var answers = new ArrayList<CompletableFuture<Answer>>();
+    var takedowns = new ArrayList<CompletableFuture<Outcome>>();
+
+    for (List<NodeId> wanted : List.of(ALL.subList(0, 5), LAST)) {
+      var _ = choice().choose(wanted);
+      for (int i = 0; i < 400; i++) {
+        answers.add(script.client(Y).search(Script.EVERYTHING, false, 250 * MILLIS));
+        if (i % 10 == 0) {
+          takedowns.add(script.begin(X, Filing.takedown("filing-" + answers.size(), i)));
+        }
+        script.world.runFor(7 * MILLIS);
+      }
+      assertThat(control(Y).controllers()).isEqualTo(wanted);
+    }
+
+    assertThat(answers)
+        .map(script.world::await)
+        .allMatch(answer -> answer instanceof Answer.Found found && !found.coverage().partial());
+    assertThat(takedowns).map(script.world::await).hasOnlyElementsOfType(Outcome.Written.class);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import quillstone.checker.fault.Status.StuckException;
+import quillstone.checker.history.Event;
 import quillstone.checker.load.Endpoint;
 
 /** What an operator does on purpose, with the commands that the manual gives for it. */
@@ -27,6 +28,22 @@ record PlannedWork(LocalCluster cluster, Status status, Strikes strikes) {
     if (!after.equals(before)) {
       throw new StuckException("replicas left an absent rack: " + before + " became " + after);
     }
+    status.awaitHealthy();
+    for (String node : rack) {
+      List<String> copied = wholeShardsCopiedBy(node);
+      if (!copied.isEmpty()) {
+        throw new StuckException(node + " copied more than it had missed: " + copied);
+      }
+    }
+  }
+
+  private List<String> wholeShardsCopiedBy(String node) {
+    return new Endpoint(cluster.node(node).http())
+        .send(new Endpoint.Call("GET", "/metrics", ""), Event.PATIENCE)
+        .body()
+        .lines()
+        .filter(line -> line.matches("quillstone_replica_imported_shards_total [1-9].*"))
+        .toList();
   }
 
   /** Nothing leads it but {@code may-stop} and each node's own probe. */
@@ -34,7 +51,7 @@ record PlannedWork(LocalCluster cluster, Status status, Strikes strikes) {
       throws IOException, InterruptedException, StuckException {
     for (String node : nodes) {
       cluster.operate("may-stop", "--wait-seconds", "240", node);
-      strikes.announce(List.of(node));
+      strikes.announcePlanned(List.of(node));
       cluster.stop(node);
       disks.empty(node);
       cluster.start(List.of(node));
@@ -50,7 +67,7 @@ record PlannedWork(LocalCluster cluster, Status status, Strikes strikes) {
   void changeControllers() throws IOException, InterruptedException, StuckException {
     List<String> founders = cluster.names(LocalCluster.Node::isController);
     List<String> spares = spares(3);
-    strikes.announce(List.of());
+    strikes.announcePlanned(List.of());
     choose(Stream.concat(founders.stream(), spares.stream()).limit(5).toList());
     choose(spares);
     strikes.holdUntilServed(List.of());
@@ -70,7 +87,7 @@ record PlannedWork(LocalCluster cluster, Status status, Strikes strikes) {
     set(REPLACE_AFTER, "null");
     cluster.start(List.of(lost));
     status.awaitHealthy();
-    strikes.announce(List.of());
+    strikes.announcePlanned(List.of());
     choose(founders);
   }
 

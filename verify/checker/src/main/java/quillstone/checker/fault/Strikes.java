@@ -120,8 +120,16 @@ record Strikes(
     announce(struck, List.of());
   }
 
+  /** From here on every other node must answer each search in full, and fail no write. */
+  void announcePlanned(List<String> stopping) {
+    history.accept(new Phase(phase, System.currentTimeMillis(), urlsOf(stopping), List.of(), true));
+  }
+
   private void announce(List<String> struck, List<Integer> withoutMajority) {
-    List<String> urls = struck.stream().map(name -> cluster.node(name).http()).toList();
-    history.accept(new Phase(phase, System.currentTimeMillis(), urls, withoutMajority));
+    history.accept(new Phase(phase, System.currentTimeMillis(), urlsOf(struck), withoutMajority));
+  }
+
+  private List<String> urlsOf(List<String> nodes) {
+    return nodes.stream().map(name -> cluster.node(name).http()).toList();
   }
 }

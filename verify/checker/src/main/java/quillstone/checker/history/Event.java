@@ -76,9 +76,20 @@ public sealed interface Event {
    *
    * @param struck the coordinators on faulted nodes
    * @param withoutMajority shards of which two replicas are down throughout
+   * @param planned whether it is an operator's work, which may cost the others no request
    */
-  record Phase(String name, long epochMillis, List<String> struck, List<Integer> withoutMajority)
+  record Phase(
+      String name,
+      long epochMillis,
+      List<String> struck,
+      List<Integer> withoutMajority,
+      boolean planned)
       implements Event {
+    public Phase(
+        String name, long epochMillis, List<String> struck, List<Integer> withoutMajority) {
+      this(name, epochMillis, struck, withoutMajority, false);
+    }
+
     public static Phase of(String name) {
       return new Phase(name, System.currentTimeMillis(), List.of(), List.of());
     }

@@ -205,6 +205,9 @@ public final class Judge implements Consumer<Event> {
         writesWithoutMajority++;
       }
       tally(asked, service -> service.written(attempt, written.micros()));
+      if (meetsPlannedWork(asked)) {
+        new PlannedWorkCheck(violations).written(attempt);
+      }
     }
   }
 
@@ -224,6 +227,9 @@ public final class Judge implements Consumer<Event> {
 
   private void searched(Open asked, Search search, Result result, long micros) {
     tally(asked, service -> service.searched(search, result, micros));
+    if (meetsPlannedWork(asked)) {
+      new PlannedWorkCheck(violations).searched(search, result);
+    }
     searchesByStatus.merge(result.status(), 1L, Long::sum);
     Result.Page page = result.page();
     BitSet covered = new BitSet();
@@ -242,12 +248,21 @@ public final class Judge implements Consumer<Event> {
 
   /** No server answers while it is itself stopped, so struck coordinators count for safety only. */
   private void tally(Open asked, Consumer<Service> count) {
-    String via = asked.request().via();
     Phase phase = asked.stretch().phase();
-    if (!phase.struck().contains(via) && !stretch.phase().struck().contains(via)) {
+    if (isSpared(asked)) {
       count.accept(asked.stretch().service());
       count.accept(serviceByPhase.computeIfAbsent(phase.name(), _ -> new Service()));
     }
+  }
+
+  private boolean isSpared(Open asked) {
+    String via = asked.request().via();
+    return !asked.stretch().phase().struck().contains(via)
+        && !stretch.phase().struck().contains(via);
+  }
+
+  private boolean meetsPlannedWork(Open asked) {
+    return asked.stretch().phase().planned() && isSpared(asked);
   }
 
   private String where() {

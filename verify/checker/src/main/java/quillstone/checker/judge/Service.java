@@ -52,9 +52,17 @@ final class Service {
       writeMicros.recordValue(micros);
     } else if (attempt.outcome != Outcome.REFUSED) {
       unknown++;
-    } else if (attempt.status != 400 && attempt.status != 409 && attempt.status != 410) {
+    } else if (hasFailed(attempt)) {
       refused++;
     }
+  }
+
+  /** A refusal that the write itself has earned is no failure. */
+  static boolean hasFailed(Attempt attempt) {
+    return attempt.outcome != Outcome.ACKNOWLEDGED
+        && attempt.status != 400
+        && attempt.status != 409
+        && attempt.status != 410;
   }
 
   String row(String name) {

@@ -7,6 +7,7 @@ import static quillstone.checker.history.Promise.FRESH_SEARCH;
 import static quillstone.checker.history.Promise.HONEST_COVERAGE;
 import static quillstone.checker.history.Promise.NO_MAJORITY_REFUSES;
 import static quillstone.checker.history.Promise.OTHERS_ANSWER;
+import static quillstone.checker.history.Promise.PLANNED_WORK;
 import static quillstone.checker.history.Promise.SNIPPETS;
 import static quillstone.checker.history.Search.ANY_COLOUR;
 import static quillstone.checker.judge.Story.COMPLETE;
@@ -178,6 +179,23 @@ class SearchCheckTest {
     story.events.add(new Phase("outage", 0, List.of(), List.of(0)));
     story.ask(MATCH, page(new Coverage(true, true, "", "0-1", 2, 0, 2)));
     story.breaks(OTHERS_ANSWER, () -> story.events.add(Phase.of("healing")));
+  }
+
+  @Test
+  void plannedWorkCostsAnAnswer() {
+    var patient = new Search(Shape.MATCH, 0, Search.NARROW, ANY_COLOUR, 20, 1500, false, 0);
+    Page nothing = page(new Coverage(true, true, "", "0-1", 2, 0, 2));
+    story.events.add(new Phase("change", 0, List.of("n1"), List.of(), true));
+    story.ask(patient, nothing);
+    story.events.add(new Phase("change", 0, List.of(), List.of(), true));
+    story.ask(MATCH, nothing);
+    story.breaks(PLANNED_WORK, () -> story.ask(patient, nothing));
+  }
+
+  @Test
+  void plannedWorkCostsATakedown() {
+    story.events.add(new Phase("change", 0, List.of(), List.of(), true));
+    story.breaks(PLANNED_WORK, () -> story.write(Story.takedown(2), 503));
   }
 
   private void count(long total) {
