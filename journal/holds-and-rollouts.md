@@ -20,6 +20,8 @@ None of it bears on a promise. It decides only when a move is proposed, and what
 | | By the median of the live nodes' clocks | Chosen. The cores still have no time of day but what they are sent, and one wrong clock ends nothing. |
 | How a restart is told | By the boot number | Only data nodes have one. |
 | | By a random number for each process | Chosen. |
+| How searches avoid a node with leave | The shard map lists such nodes | Its next process would be avoided too, and so start cold once the leave has ended. |
+| | The process finds its own number in its state, and says so in its replies | Chosen. Askers count it as 38 ms slower, so it still takes what its fellows cannot. |
 | Which rack is absent | Any with most of its nodes silent | A rack of one node would never be repaired by itself, though that is a machine's failure. So at least two must be silent. |
 | | And only while a repair would put two replicas in a rack | With two of a rack's three nodes away, the third would take three times its load. So it is while fewer than three racks are left. |
 | A replica's size | Each collection's bytes in every heartbeat | A million figures in a round of heartbeats, at the limits. |
@@ -27,7 +29,6 @@ None of it bears on a promise. It decides only when a move is proposed, and what
 
 ## What it does not do
 
-- Coordinators do not stop asking a node that has leave. Hedges cover its stop, as they do a crash.
 - Placement knows disks, and not the memory budget.
 - The bytes a second of a move and the period of erasure are still set at a node's start.
 

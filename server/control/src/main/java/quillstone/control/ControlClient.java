@@ -86,6 +86,7 @@ public final class ControlClient implements Controllers {
   private volatile LogPosition logEnd = LogPosition.START;
   private volatile long folder;
   private volatile long heapBytes;
+  private volatile long process = -1;
   private long beats;
 
   /** Whether an operator has accepted the loss of the state that this node holds. */
@@ -227,6 +228,11 @@ public final class ControlClient implements Controllers {
   /** It is asked on this client's loop before each heartbeat, and must not block. */
   public void reportVitalsFrom(Supplier<Vitals> source) {
     vitals = source;
+  }
+
+  /** Whether this very process has leave to stop. Any thread may call it, once it has joined. */
+  public boolean hasLeave() {
+    return state().givesLeaveTo(process);
   }
 
   @Override
@@ -427,11 +433,17 @@ public final class ControlClient implements Controllers {
             unreached,
             heapBytes,
             kept == null ? null : kept.stamp(),
-            vitals.get()));
+            sampleVitals()));
     keepCatalog();
     memory.keep(copy.memory(), this::joinIfListed);
     beats++;
     loop.schedule(nanosUntilNextBeat(), this::beat);
+  }
+
+  private @Nullable Vitals sampleVitals() {
+    Vitals sample = vitals.get();
+    process = sample == null ? process : sample.process();
+    return sample;
   }
 
   private void keepCatalog() {

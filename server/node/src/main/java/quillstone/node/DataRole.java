@@ -126,6 +126,7 @@ final class DataRole {
         network,
         replica,
         machine.withFaults(new OpenOnlySearcher(index, () -> controllers.state().catalog())),
+        controllers::hasLeave,
         metrics);
     listening.set(true);
     LOG.info("{} takes searches", network.self());

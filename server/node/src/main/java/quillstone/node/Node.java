@@ -116,6 +116,7 @@ public final class Node {
           machine.network(),
           () -> control.state().shardMap(),
           config.scatter(),
+          control::hasLeave,
           machine.metrics());
     }
     if (config.self().has(Role.COORDINATOR)) {
@@ -195,8 +196,8 @@ public final class Node {
   }
 
   /**
-   * Nothing needs saving: every acknowledged write is in the log, and peers treat a stop as a
-   * crash.
+   * Nothing needs saving: every acknowledged write is in the log. Only a controller gains by a
+   * clean stop.
    */
   private static void stop(HttpServer http, Machine machine) {
     http.close();

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
@@ -17,6 +18,7 @@ import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.Part;
+import quillstone.scatter.message.ShardReply.Outlook;
 import quillstone.scatter.serve.RequestServer;
 import quillstone.scatter.serve.SearchCost;
 import quillstone.scatter.serve.ShardJob;
@@ -36,13 +38,20 @@ public final class SearchLeaf implements RequestServer.Worker {
   private final Loop loop;
   private final Prover prover;
   private final ShardSearcher searcher;
+  private final BooleanSupplier leaving;
   private final SearchCost cost = new SearchCost();
   private final Counter ranked;
   private final Counter measured;
   private final Counter unproven;
   private volatile long workedNanos;
 
-  private SearchLeaf(Loop loop, Prover prover, ShardSearcher searcher, MeterRegistry meters) {
+  private SearchLeaf(
+      Loop loop,
+      Prover prover,
+      ShardSearcher searcher,
+      BooleanSupplier leaving,
+      MeterRegistry meters) {
+    this.leaving = leaving;
     this.loop = loop;
     this.prover = prover;
     this.searcher = searcher;
@@ -59,7 +68,18 @@ public final class SearchLeaf implements RequestServer.Worker {
       Prover prover,
       ShardSearcher searcher,
       MeterRegistry meters) {
-    var leaf = new SearchLeaf(replicaLoop, prover, searcher, meters);
+    start(replicaLoop, network, prover, searcher, () -> false, meters);
+  }
+
+  /** The same for a node that may get leave to stop, after which askers prefer its fellows. */
+  public static void start(
+      Loop replicaLoop,
+      Network network,
+      Prover prover,
+      ShardSearcher searcher,
+      BooleanSupplier leaving,
+      MeterRegistry meters) {
+    var leaf = new SearchLeaf(replicaLoop, prover, searcher, leaving, meters);
     RequestServer.start(Level.LEAF, replicaLoop, network, leaf);
   }
 
@@ -71,6 +91,11 @@ public final class SearchLeaf implements RequestServer.Worker {
   @Override
   public int parallelism() {
     return searcher.parallelism();
+  }
+
+  @Override
+  public Outlook outlook() {
+    return leaving.getAsBoolean() ? Outlook.LEAVING : Outlook.CLEAR;
   }
 
   @Override

@@ -2,6 +2,7 @@ package quillstone.scatter;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardTally;
@@ -29,9 +30,11 @@ import quillstone.scatter.serve.ShardJob;
 public final class SearchRelay implements RequestServer.Worker {
   private final Loop loop;
   private final Dispatcher dispatcher;
+  private final BooleanSupplier leaving;
   private final Allowance memory;
 
-  private SearchRelay(Loop loop, Dispatcher dispatcher, Allowance memory) {
+  private SearchRelay(Loop loop, Dispatcher dispatcher, BooleanSupplier leaving, Allowance memory) {
+    this.leaving = leaving;
     this.memory = memory;
     this.loop = loop;
     this.dispatcher = dispatcher;
@@ -44,7 +47,18 @@ public final class SearchRelay implements RequestServer.Worker {
       Supplier<ShardMap> maps,
       ScatterSettings settings,
       MeterRegistry meters) {
-    start(loop, network, maps, settings, meters, Allowance.of(HeapShare.MERGED_FINDINGS));
+    start(loop, network, maps, settings, () -> false, meters);
+  }
+
+  /** The same for a node that may get leave to stop, after which askers prefer its fellows. */
+  public static void start(
+      Loop loop,
+      Network network,
+      Supplier<ShardMap> maps,
+      ScatterSettings settings,
+      BooleanSupplier leaving,
+      MeterRegistry meters) {
+    start(loop, network, maps, settings, leaving, meters, Allowance.of(HeapShare.MERGED_FINDINGS));
   }
 
   /** The same, with this memory for the large findings that it holds back. */
@@ -53,10 +67,12 @@ public final class SearchRelay implements RequestServer.Worker {
       Network network,
       Supplier<ShardMap> maps,
       ScatterSettings settings,
+      BooleanSupplier leaving,
       MeterRegistry meters,
       Allowance memory) {
     var dispatcher = Dispatcher.start(Level.RELAY, loop, network, maps, settings, meters);
-    RequestServer.start(Level.RELAY, loop, network, new SearchRelay(loop, dispatcher, memory));
+    RequestServer.start(
+        Level.RELAY, loop, network, new SearchRelay(loop, dispatcher, leaving, memory));
   }
 
   @Override
@@ -77,7 +93,8 @@ public final class SearchRelay implements RequestServer.Worker {
 
   @Override
   public Outlook outlook() {
-    return dispatcher.outlook();
+    Outlook seen = dispatcher.outlook();
+    return leaving.getAsBoolean() ? new Outlook(seen.unreached(), false, true) : seen;
   }
 
   /**

@@ -65,6 +65,9 @@ final class SearchCluster {
   /** The nodes that reach no other replica, and so can prove nothing without the marks. */
   final Set<NodeId> peerless = new HashSet<>();
 
+  /** The nodes that have leave to stop. */
+  final Set<NodeId> leaving = new HashSet<>();
+
   Supplier<CompletableFuture<Evidence>> evidence =
       () -> CompletableFuture.completedFuture(new Evidence.ByPeer());
 
@@ -205,7 +208,15 @@ final class SearchCluster {
           verdict.unproven(behind);
           verdict.fresh(shards.minus(behind));
         };
-    SearchLeaf.start(boot.loop(), boot.network(), prover, searcher, meters);
-    SearchRelay.start(boot.newLoop(), boot.network(), () -> map, settings, meters, relayMemory);
+    SearchLeaf.start(
+        boot.loop(), boot.network(), prover, searcher, () -> leaving.contains(node), meters);
+    SearchRelay.start(
+        boot.newLoop(),
+        boot.network(),
+        () -> map,
+        settings,
+        () -> leaving.contains(node),
+        meters,
+        relayMemory);
   }
 }

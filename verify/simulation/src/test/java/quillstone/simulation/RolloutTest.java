@@ -48,6 +48,23 @@ class RolloutTest {
   }
 
   @Test
+  void aNodeKnowsOfItsLeaveAndItsNextProcessHasNone() {
+    NodeId node = DATA.getFirst();
+    assertThat(script.world.await(ask(X, node))).isEmpty();
+    script.world.runFor(20 * MILLIS);
+    assertThat(DATA)
+        .filteredOn(each -> script.cluster.node(each).control().hasLeave())
+        .containsExactly(node);
+
+    script.crash(node);
+    script.cluster.start(node);
+    reportVitals(node);
+    script.await(() -> script.cluster.node(node).control().joined().isDone());
+
+    assertThat(script.cluster.node(node).control().hasLeave()).isFalse();
+  }
+
+  @Test
   void noneIsGivenWhileAnotherReplicaLacksAWrite() {
     Fabric.Rule lag = script.acknowledgeWithout(C, script.put());
     assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("every write");

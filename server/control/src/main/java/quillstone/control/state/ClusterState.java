@@ -38,6 +38,7 @@ public final class ClusterState {
   private final List<Member> members;
   private final int featureVersion;
   private final List<NodeId> draining;
+  private final List<Long> leaving;
   private final Map<NodeId, Long> folders;
   private final @Nullable ControllerSet controllers;
   private final Groups groups;
@@ -65,6 +66,7 @@ public final class ClusterState {
     this.members = List.copyOf(members);
     this.featureVersion = FeatureVersion.of(members.stream());
     this.draining = List.of();
+    this.leaving = List.of();
     this.folders = Map.of();
     this.controllers = null;
     this.groups = groups;
@@ -92,6 +94,7 @@ public final class ClusterState {
             : ShardLifecycle.without(
                 before.groups.with(delta.revision(), delta.groups()), catalog.dropped());
     this.draining = delta.draining();
+    this.leaving = delta.leaving();
     this.controllers = delta.controllers();
     this.folders = delta.folders().isEmpty() ? before.folders : before.foldersAfter(delta);
     this.settings = delta.settings();
@@ -152,6 +155,11 @@ public final class ClusterState {
   /** In order of name. */
   public List<Member> members() {
     return members;
+  }
+
+  /** Whether the process that says so in its vitals has leave to stop. Its successor has none. */
+  public boolean givesLeaveTo(long process) {
+    return !leaving.isEmpty() && leaving.contains(process);
   }
 
   public List<NodeId> draining() {

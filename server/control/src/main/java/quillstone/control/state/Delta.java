@@ -28,6 +28,7 @@ import quillstone.model.wire.Added;
  * @param draining all the nodes that are being drained, changed or not
  * @param folders the data folders that have changed
  * @param controllers changed or not, and null while they are the founders
+ * @param leaving all the processes that have leave to stop, changed or not
  */
 public record Delta(
     long cluster,
@@ -48,7 +49,8 @@ public record Delta(
     @Added(41) @Nullable SigningKey signingKey,
     @Added(42) List<NodeId> draining,
     @Added(43) Map<NodeId, Long> folders,
-    @Added(44) @Nullable ControllerSet controllers) {
+    @Added(44) @Nullable ControllerSet controllers,
+    @Added(45) List<Long> leaving) {
   /** One of a cluster in which no node is being drained. */
   public Delta(
       long cluster,
@@ -86,6 +88,7 @@ public record Delta(
         signingKey,
         List.of(),
         Map.of(),
-        null);
+        null,
+        List.of());
   }
 }

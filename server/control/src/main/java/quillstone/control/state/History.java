@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
@@ -103,6 +104,9 @@ public final class History {
     if (before.signingKey() == null && after.signingKey() != null) {
       keyAdoptedAt = position.index();
     }
+    if (!before.holds().equals(after.holds())) {
+      leaves(after).forEach(leave -> affected.add(new NodeId(leave.name())));
+    }
     return affected;
   }
 
@@ -133,7 +137,12 @@ public final class History {
         keyAdoptedAt > seen ? ledger.signingKey() : null,
         draining,
         foldersSince(seen),
-        ledger.controllers());
+        ledger.controllers(),
+        leaves(ledger).map(Hold::process).toList());
+  }
+
+  private static Stream<Hold> leaves(Ledger ledger) {
+    return ledger.holds().stream().filter(hold -> hold.kind() == Hold.Kind.LEAVE);
   }
 
   private Map<NodeId, Long> foldersSince(long seen) {

@@ -17,7 +17,7 @@ import quillstone.model.wire.Added;
  * @param parallelism from a leaf: how many jobs it can work on at once
  * @param queueMicros from a relay: how long work waits at its busiest copyset
  * @param activity from a leaf, in its first answer to a probe.
- * @param outlook from a relay, unless it has nothing to say
+ * @param outlook unless the sender has nothing to say
  */
 public record ShardReply(
     Level from,
@@ -51,9 +51,15 @@ public record ShardReply(
    *
    * @param unreached how many have no replica that answers its probes in good time
    * @param heldUp is always false, and only earlier releases read it
+   * @param leaving whether the sender, which may be a leaf, is about to stop
    */
-  public record Outlook(int unreached, boolean heldUp) {
+  public record Outlook(int unreached, boolean heldUp, @Added(1) boolean leaving) {
     public static final Outlook CLEAR = new Outlook(0, false);
+    public static final Outlook LEAVING = new Outlook(0, false, true);
+
+    public Outlook(int unreached, boolean heldUp) {
+      this(unreached, heldUp, false);
+    }
   }
 
   /**
