@@ -39,7 +39,7 @@ A hang that a drill found: a controller that starts keeps each other's lowest an
 ## What it does not cover
 
 - As before, a majority of one set with old or empty disks is beyond the promises. That now includes a former set: if its retired members are wiped and started with the role, while another of it has a disk from before the change, a coordinator that has heard nothing since may read from them.
-- A spare needs a leader. With one of three away and no spare yet seated, a restart of another still waits.
+- A spare needs a leader. With one of three away and no spare yet seated, another that has crashed still waits. One that [stopped cleanly](clean-stops.md) does not.
 - A voter that was cut off through several steps, and was not restarted, gives no vote to controllers that it has not heard of until a leader has reached it.
 - A sole controller cannot be changed, since [one old disk would be a former majority](bugs/a-former-sole-controller-trusts-its-old-disk.md).
 - `accept-loss` from a copy that is older than a change needs a majority of that copy's voters, if only on empty folders, and goes back to that set. It was tried once, by hand.
@@ -53,6 +53,10 @@ A hang that a drill found: a controller that starts keeps each other's lowest an
 | `ChangingSetTest` | Real Ratis, with a cut, a stall, a restart, an old disk or an empty one in the middle of each change. With `-Dseeds=40`, 200 changes passed. |
 | `PlannedChangesTest`, and the checker's `change_controllers` and `spare_takes_over` | Real processes |
 
-Under the checker's load, with six nodes on four shared cores, three controllers became five, three others and the first three again. None of 1,082 writes failed, and their p99 was 161 ms. One of 4,420 searches was partial, in a request that took 205 ms. Its cause was not found.
+Under the checker's load, with six nodes on four shared cores, three controllers became five, three others and the first three again. None of 1,082 writes failed, and their p99 was 161 ms. One of 4,420 searches was partial, in a request that took 205 ms.
+
+We looked for a stall in the protocol, and found none. Through nine changes on real Ratis in one process, with the marks read every millisecond, the slowest read took 39 ms, against 49 ms before the first change. A command waited up to 233 ms, when the lead was handed on. The checker's partial answers go with a lack of cores: on four that others shared, 12% were partial during a change, and 9% just before it, while three spares' JVMs started. None of the 938 searches with 1.5 s was partial during it. That first answer's cause is inferred from this. So `PLANNED_WORK` fails a run for any write and for those searches, and `ChangingControllersTest` holds every search to 250 ms of simulated time.
+
+Ratis gives up its sender to a newcomer that takes no entries, and makes another at each try. `Progress` took twenty of those for a log that cannot be read, and the leader reopened it every 16 s. A sender whose last call got no answer is no longer counted.
 
 The mutants are `read-keeps-former-voters`, `voters-change-at-once`, `readmission-asks-its-own-voters` and `spare-founds-on-empty-disks`.

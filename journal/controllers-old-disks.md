@@ -42,7 +42,7 @@ without me, and then A's disk went back", even if B believes that it leads. So w
 | Three admitted controllers of five | Proof: they include a second member of each majority that A was in. Kept. |
 | C's empty replacement | Sound while only a minority of disks is lost, which the promises assume. `status` names it before the override, since it stops no node. |
 | While C is away, A pledges to B to form no majority without B | Proof, but not built. If B then dies and C was only cut off, two healthy controllers are stuck, which Raft otherwise never is. |
-| At a clean stop, A leaves its term and log end with B, for one use | Proof, but not built. It helps in no crash or cold start, and adds a handshake to a stop that is otherwise a crash. |
+| At a clean stop, A leaves its term and log end with B, for one use | Proof, and [built later](clean-stops.md). It helps in no crash or cold start. |
 
 The cost: of three controllers, a restart while another is away, or a cold start with a machine gone,
 now waits for an operator. Five controllers avoid the first.

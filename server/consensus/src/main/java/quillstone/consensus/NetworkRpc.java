@@ -1,11 +1,14 @@
 package quillstone.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -42,6 +45,9 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   /** The latest for each follower. Those of an earlier term are no longer running. */
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
+  /** Those whose latest call has failed or is under way. */
+  private final Set<RaftPeerId> unanswered = ConcurrentHashMap.newKeySet();
+
   private volatile boolean dismissed;
 
   NetworkRpc(Calls calls, FloorRefusals vetting, Progress progress, ElectionPace pace) {
@@ -67,6 +73,19 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     return appenders.values().stream()
         .filter(appender -> appender.isRunning() && appender.getFollower().getMatchIndex() > index)
         .map(LogAppender::getFollowerId)
+        .toList();
+  }
+
+  /** Those of them that have answered lately. */
+  List<RaftPeerId> liveFollowersPast(long index) {
+    return followersPast(index).stream()
+        .filter(
+            id ->
+                requireNonNull(appenders.get(id))
+                        .getFollower()
+                        .getLastRpcResponseTime()
+                        .elapsedTimeMs()
+                    < 2 * RatisSettings.TIMEOUT_MILLIS)
         .toList();
   }
 
@@ -170,7 +189,9 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo f) {
     LogAppender appender = ServerFactory.super.newLogAppender(server, state, f);
     LogAppender replaced = appenders.put(f.getId(), appender);
-    if (replaced != null && replaced.getLeaderState().equals(state)) {
+    // Ratis also gives up the sender to a newcomer that takes no entries, through no fault here.
+    boolean followerFailed = unanswered.remove(f.getId());
+    if (replaced != null && replaced.getLeaderState().equals(state) && !followerFailed) {
       progress.senderFailed();
     }
     return appender;
@@ -213,7 +234,11 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
     Runnable onWord =
         appender == null ? () -> {} : appender.getFollower()::updateLastRpcResponseTime;
     var to = new NodeId(header.getReplyId().toStringUtf8());
-    return calls.call(to, method, request.toByteArray(), onWord);
+    var peer = RaftPeerId.valueOf(header.getReplyId());
+    unanswered.add(peer);
+    byte[] reply = calls.call(to, method, request.toByteArray(), onWord);
+    unanswered.remove(peer);
+    return reply;
   }
 
   private @Nullable LogAppender appenderFor(RaftRpcRequestProto header) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,6 +33,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisConsensus.class);
   private static final long WATCH_MILLIS = 50;
   private static final int WATCHES_BETWEEN_OPENINGS = 20;
+
+  /** Ratis takes up to a second to close. A stalled disk holds up no stop. */
+  private static final long PARTING_MILLIS = 2000;
+
+  /** When a whole cluster stops, nobody is left to keep a farewell. */
+  private static final long KEEPER_NANOS = MILLISECONDS.toNanos(600);
 
   /** A leader would have called by then. */
   private static final int WATCHES_ASTRAY = 10;
@@ -67,6 +74,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private int watchesUntilOpening;
   private int unreadableOpenings;
   private boolean tidied;
+  private boolean parted;
   private int watchesAstray;
 
   /** The voters that the next or the present session goes by at its start, if not its log's. */
@@ -189,6 +197,40 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return readmission.hasAcceptedLoss();
   }
 
+  /**
+   * Hands the lead on, closes the log for good, and waits a little for another controller to keep
+   * what it had promised. The node's network and the loop must still run.
+   */
+  public void part() {
+    var done = new CountDownLatch(1);
+    onSteward(() -> partOnSteward(done::countDown));
+    try {
+      if (!done.await(PARTING_MILLIS, MILLISECONDS)) {
+        LOG.info(
+            "The log of {} did not close in time, so its next start is as after a crash", self);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void partOnSteward(Runnable done) {
+    parted = true;
+    Session open = session;
+    session = null;
+    if (open == null) {
+      done.run();
+      return;
+    }
+    open.resign();
+    loop.execute(() -> opened = null);
+    Floor promised = open.close();
+    List<NodeId> last = open.voters();
+    boolean isVoid = open.callGate().isSuperseded() || open.isDismissed();
+    loop.execute(isVoid ? done : () -> readmission.part(promised, last, done));
+    loop.execute(() -> loop.schedule(KEEPER_NANOS, done));
+  }
+
   @Override
   public void close() {
     steward.execute(this::closeSession);
@@ -223,7 +265,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     try {
       Session open = session;
       if (open == null) {
-        if (--watchesUntilOpening < 0) {
+        if (!parted && --watchesUntilOpening < 0) {
           watchesUntilOpening = WATCHES_BETWEEN_OPENINGS;
           openSession(machine, empty);
         }

@@ -1,6 +1,7 @@
 package quillstone.consensus;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
@@ -202,7 +203,8 @@ final class Session {
     // Read second: the voters may be ahead of the entries, and must not be behind them.
     return end == null
         ? null
-        : new Readmission.Log(folder.cluster(), division.getInfo().getCurrentTerm(), end, voters());
+        : new Readmission.Log(
+            folder.cluster(), division.getInfo().getCurrentTerm(), end, voters(), votersIndex());
   }
 
   /** By the last entry that names any, committed or not. */
@@ -215,6 +217,12 @@ final class Session {
     return configuration.getCurrentPeers().isEmpty()
         ? folder.controllers()
         : VoterEntries.of(configuration);
+  }
+
+  private long votersIndex() {
+    RatisMachine.Seated seated = machine.seated();
+    return Math.max(
+        division.getRaftConf().getLogEntryIndex(), seated == null ? -1 : seated.index());
   }
 
   /** Whether Ratis would let it stand. Otherwise it waits for a leader's call, or closes. */
@@ -392,6 +400,23 @@ final class Session {
     }
   }
 
+  /**
+   * Spares the others their timers, if this one leads and they can go on without it. It blocks
+   * until one of them leads, or the attempt has had its time.
+   */
+  void resign() {
+    DivisionInfo info = division.getInfo();
+    List<RaftPeerId> fit = rpc.liveFollowersPast(division.getRaftLog().getLastCommittedIndex() - 1);
+    if (!info.isLeader() || fit.size() <= voters().size() / 2) {
+      return;
+    }
+    handOver(fit.getFirst());
+    long endNanos = System.nanoTime() + MILLISECONDS.toNanos(SLOW_FSYNC_MILLIS);
+    while ((info.isLeader() || leader() == null) && System.nanoTime() - endNanos < 0) {
+      LockSupport.parkNanos(APPLY_CHECK_NANOS);
+    }
+  }
+
   /** Gives the most that this server can have promised. */
   Floor close() {
     callGate.close();
@@ -402,7 +427,9 @@ final class Session {
     } catch (IOException e) {
       LOG.warn("The controllers' log did not close cleanly: {}", e.toString());
     }
-    return new Floor(division.getInfo().getCurrentTerm(), flushed);
+    // A leader counts its own flush toward a commit until the very end.
+    boolean flushedMore = division.getRaftLog().getFlushIndex() > flushed.index();
+    return new Floor(division.getInfo().getCurrentTerm(), flushedMore ? flushed() : flushed);
   }
 
   /**

@@ -3,6 +3,7 @@ package quillstone.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static quillstone.consensus.LiveCluster.CONTROLLERS;
 import static quillstone.consensus.LiveCluster.COORDINATOR;
 import static quillstone.consensus.LiveCluster.SPARES;
@@ -10,6 +11,7 @@ import static quillstone.consensus.LiveCluster.eventually;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -132,6 +134,38 @@ class ChangingSetTest {
         .hasCauseInstanceOf(TimeoutException.class);
     assertThatThrownBy(() -> cluster.change(SECONDS.toNanos(1)).join())
         .hasCauseInstanceOf(TimeoutException.class);
+  }
+
+  @Test
+  void byDefaultASpareVotesWithin90SecondsOfALoss() {
+    NodeId lost = cluster.leader();
+    cluster.stop(lost);
+
+    await()
+        .atLeast(Duration.ofSeconds(50))
+        .atMost(Duration.ofSeconds(90))
+        .until(() -> set() != null && set().isSettled());
+
+    assertThat(set().voters()).hasSize(3).doesNotContain(lost);
+  }
+
+  @Test
+  void aNewcomerThatTakesNoEntriesCostsTheLeaderNothing() {
+    NodeId leader = cluster.pinLeader();
+    long term = cluster.node(leader).standing().term();
+    NodeId stuck = SPARES.getFirst();
+    cluster.dropAppendsTo(stuck::equals);
+    List<NodeId> wanted = List.of(leader, LiveCluster.allBut(leader).getFirst(), stuck);
+    choose(wanted);
+
+    await()
+        .during(Duration.ofSeconds(25))
+        .atMost(Duration.ofSeconds(60))
+        .failFast(() -> cluster.node(leader).standing().rank() == Standing.Rank.UNSURE)
+        .until(() -> cluster.node(leader).standing().term() == term);
+
+    cluster.dropAppendsTo(_ -> false);
+    awaitSettled(wanted);
   }
 
   /** In the middle of each change one node is cut off, restarted, rolled back or wiped. */

@@ -51,6 +51,25 @@ class DisksTest {
   }
 
   @Test
+  void controllersThatStopCleanlyRejoinInTurnWhileTheThirdIsAway() throws IOException {
+    cluster.stop(third);
+    long revision = cluster.change();
+
+    for (NodeId each : List.of(first, second)) {
+      cluster.node(each).consensus.part();
+      cluster.stop(each);
+      if (each.equals(second)) {
+        cluster.wipe(each);
+      }
+      cluster.start(each);
+      cluster.awaitAdmitted(each);
+
+      assertThat(cluster.revisionReadBy(COORDINATOR)).isGreaterThanOrEqualTo(revision);
+      revision = cluster.change();
+    }
+  }
+
+  @Test
   void aColdStartWithOneMachineGoneWaitsForItsReplacementAndKeepsEverything() throws IOException {
     cluster.stop(third);
     long revision = cluster.change();

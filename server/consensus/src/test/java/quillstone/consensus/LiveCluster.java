@@ -69,6 +69,7 @@ final class LiveCluster implements AutoCloseable {
   private volatile BiPredicate<NodeId, NodeId> drops = (_, _) -> false;
 
   private volatile Predicate<NodeId> dropsAppendsFrom = _ -> false;
+  private volatile Predicate<NodeId> dropsAppendsTo = _ -> false;
   private volatile Predicate<NodeId> mayStand = _ -> true;
 
   /** One process. */
@@ -127,7 +128,8 @@ final class LiveCluster implements AutoCloseable {
         Node peer = running.get(to);
         Receiver<byte[]> receiver = peer == null ? null : peer.receivers.get(protocol.id());
         if (message instanceof Calls.Call call
-            && ((call.method() == Calls.Method.APPEND && dropsAppendsFrom.test(id))
+            && ((call.method() == Calls.Method.APPEND
+                    && (dropsAppendsFrom.test(id) || dropsAppendsTo.test(to)))
                 || (call.method() == Calls.Method.VOTE && !mayStand.test(id)))) {
           return;
         }
@@ -208,6 +210,10 @@ final class LiveCluster implements AutoCloseable {
 
   void dropAppendsWhile(Predicate<NodeId> sender) {
     dropsAppendsFrom = sender;
+  }
+
+  void dropAppendsTo(Predicate<NodeId> receiver) {
+    dropsAppendsTo = receiver;
   }
 
   /** Drops the other controllers' requests for votes. */

@@ -52,6 +52,7 @@ final class Machine {
   private final DataFolder folder;
   private final TcpNetwork tcp;
   private final Network network;
+  private volatile Runnable lastStep = () -> {};
 
   Machine(NodeConfig config, LinkSecurity security) throws IOException {
     warmsUp = config.warmUp();
@@ -149,7 +150,13 @@ final class Machine {
     return tcp;
   }
 
+  /** The step may block for a short while, in which the network still works. */
+  void beforeDisconnecting(Runnable step) {
+    lastStep = step;
+  }
+
   void disconnect() {
+    lastStep.run();
     tcp.close();
   }
 }

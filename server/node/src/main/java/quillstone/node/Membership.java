@@ -53,6 +53,7 @@ final class Membership {
               machine.newLoop("raft"),
               controllers,
               machine.diskGate());
+      machine.beforeDisconnecting(raft::part);
 
       var founding =
           new Founding(

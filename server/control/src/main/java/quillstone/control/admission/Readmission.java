@@ -36,7 +36,7 @@ import quillstone.model.runtime.Network;
  * <p>If too few others answer, it waits for as long as that lasts, or until an operator accepts the
  * loss. An old disk looks just like a whole one, and a silent controller may be the only one with
  * an entry that the two committed. For the same reason an answer binds even once its giver has
- * gone.
+ * gone. Only one that has stopped cleanly needs less: see {@link Farewells}.
  *
  * <p>A controller that is only cut off sees just what one sees whose peers are lost. So it advises
  * and accepts a loss only with a majority at hand, of which none has a leader or hears the rest.
@@ -51,8 +51,13 @@ public final class Readmission {
    *
    * @param cluster the one that the disk is known to belong to, or 0 if the disk counts as empty
    * @param voters by its last entries, in order of name, or none if it goes by the settings
+   * @param votersIndex of the last entry that names them
    */
-  public record Log(long cluster, long term, Position end, List<NodeId> voters) {
+  public record Log(long cluster, long term, Position end, List<NodeId> voters, long votersIndex) {
+    public Log(long cluster, long term, Position end, List<NodeId> voters) {
+      this(cluster, term, end, voters, 0);
+    }
+
     public Log(long cluster, long term, Position end) {
       this(cluster, term, end, List.of());
     }
@@ -84,6 +89,7 @@ public final class Readmission {
   private final Network.Port<ReadmissionMessage> port;
   private final Map<NodeId, Heard> heard = new TreeMap<>();
   private final BooleanSupplier led;
+  private final Farewells farewells;
 
   /** When each of the others last sent anything, even with its log closed. */
   private final Map<NodeId, Long> contactNanos = new HashMap<>();
@@ -117,6 +123,11 @@ public final class Readmission {
   private long othersTerm;
   private boolean lossAccepted;
   private @Nullable Floor promised;
+
+  /** What the last life had promised when it stopped, if its keeper has told this one. */
+  private @Nullable Floor farewell;
+
+  private @Nullable Parting parting;
   private Loop.@Nullable Timer timer;
   private volatile @Nullable Floor floor;
   private volatile boolean admitted;
@@ -125,6 +136,7 @@ public final class Readmission {
   public Readmission(Loop loop, Network network, List<NodeId> controllers, BooleanSupplier led) {
     this.led = led;
     this.loop = loop;
+    this.farewells = new Farewells(() -> loop.random().nextLong());
     this.self = network.self();
     this.configured = controllers.stream().sorted().toList();
     this.voters = configured;
@@ -150,6 +162,7 @@ public final class Readmission {
     floor = null;
     admitted = false;
     lossAccepted = false;
+    farewell = null;
     heard.clear();
     askers.clear();
     holders.clear();
@@ -161,6 +174,23 @@ public final class Readmission {
       timer.cancel();
     }
     ask();
+  }
+
+  /**
+   * Ends the last life of this process, whose log has closed for good.
+   *
+   * @param ofClosedLog as for {@link #restart}
+   * @param last that log's voters
+   * @param done runs once another controller keeps what was promised, or at once if none can
+   */
+  public void part(Floor ofClosedLog, List<NodeId> last, Runnable done) {
+    goBy(last);
+    restart(ofClosedLog);
+    if (promised != null && Farewells.arePossibleAmong(last, self, self)) {
+      parting = new Parting(self, last, promised, port, done);
+    } else {
+      done.run();
+    }
   }
 
   /** The supplier gives null once the log has closed. */
@@ -401,6 +431,9 @@ public final class Readmission {
     contactNanos.put(from, loop.nanos());
     if (own == null) {
       if (message instanceof ReadmissionMessage.Answer answer && answer.nonce() == nonce) {
+        if (parting != null) {
+          parting.heard(from, answer);
+        }
         holders.compute(from, (_, _) -> answer.cluster() == 0 ? null : answer.cluster());
         goBy(answer.led() && !answer.voters().isEmpty() ? answer.voters() : voters);
       }
@@ -415,6 +448,7 @@ public final class Readmission {
         }
         Floor known = floor;
         long term = Math.max(own.term(), known == null ? 0 : known.term());
+        Farewells.Word word = farewells.answer(from, asked, own);
         port.send(
             from,
             new ReadmissionMessage.Answer(
@@ -426,7 +460,14 @@ public final class Readmission {
                 List.copyOf(writtenOff),
                 inContact(),
                 led.getAsBoolean(),
-                own.voters()));
+                own.voters(),
+                word.token(),
+                word.farewell()));
+      }
+      case ReadmissionMessage.Farewell left -> {
+        if (Farewells.arePossibleAmong(own.voters(), self, from)) {
+          farewells.keep(from, left, own);
+        }
       }
       case ReadmissionMessage.Answer answer -> {
         if (answer.nonce() == nonce && Memory.areOfOneCluster(own.cluster(), answer.cluster())) {
@@ -449,6 +490,10 @@ public final class Readmission {
             ? new Heard(earlier.end, earlier.voters, answer, round)
             : new Heard(answer.end(), answer.voters(), answer, round));
     othersTerm = Math.max(othersTerm, answer.term());
+    if (answer.farewell() != null) {
+      farewell = answer.farewell();
+      othersTerm = Math.max(othersTerm, farewell.term());
+    }
     othersCluster = answer.cluster() != 0 ? answer.cluster() : othersCluster;
     reconsider();
   }
@@ -457,7 +502,8 @@ public final class Readmission {
     if (bestEnd(own).equals(Position.START) && !areFounders()) {
       return false;
     }
-    if (answersOfOthers().filter(answer -> answer.latest.admitted()).count() >= majority()) {
+    if (farewell != null
+        || answersOfOthers().filter(answer -> answer.latest.admitted()).count() >= majority()) {
       return true;
     }
     // The others may have old disks too, but one member of each such majority does not.
@@ -497,6 +543,9 @@ public final class Readmission {
         cluster != 0
             ? remembered.getOrDefault(cluster, Position.START)
             : remembered.values().stream().reduce(Position.START, Position::max);
+    if (farewell != null) {
+      return end.max(farewell.end());
+    }
     // A sole controller elects itself at each start, so its term says nothing of what it has lost.
     return others.isEmpty() && own.end().era() == end.era() && own.end().index() < end.index()
         ? end.max(new Position(own.end().term(), end.index()))

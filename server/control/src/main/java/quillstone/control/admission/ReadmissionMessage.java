@@ -1,6 +1,7 @@
 package quillstone.control.admission;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
@@ -25,6 +26,8 @@ sealed interface ReadmissionMessage {
    * @param hears the other controllers that it has heard from lately
    * @param led whether it follows a leader or is one
    * @param voters by its log. An earlier release names none, and has the founders
+   * @param token for a {@link Farewell}, or 0 from a release that keeps none
+   * @param farewell that of the asker's last life, or of this one
    */
   @Tag(2)
   record Answer(
@@ -36,6 +39,12 @@ sealed interface ReadmissionMessage {
       List<NodeId> writtenOff,
       List<NodeId> hears,
       boolean led,
-      @Added(1) List<NodeId> voters)
+      @Added(1) List<NodeId> voters,
+      @Added(2) long token,
+      @Added(3) @Nullable Floor farewell)
       implements ReadmissionMessage {}
+
+  /** The most that the sender has promised. It stops, and will promise no more in this life. */
+  @Tag(3)
+  record Farewell(long token, Floor floor) implements ReadmissionMessage {}
 }
