@@ -6,8 +6,10 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.buffer.WriteBuffer;
@@ -18,6 +20,7 @@ import quillstone.index.io.OwnedSections;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 
 /** Writes the workload's documents as segments of given sizes, each merged from several flushes. */
@@ -38,8 +41,9 @@ final class EngineIndexer {
     analyzer = new DocumentAnalyzer(mapping);
   }
 
-  /** Builds the segments that no earlier run has. */
-  IndexFiles build(List<Double> shares, int buffered, PrintStream out) throws IOException {
+  /** Builds the segments that no earlier run has. The first is divided among the copysets. */
+  IndexFiles build(List<Double> shares, int copysets, int buffered, PrintStream out)
+      throws IOException {
     int written = workload.documents() - buffered;
     double whole = shares.stream().mapToDouble(Double::doubleValue).sum();
     int[] starts = new int[shares.size() + 1];
@@ -48,9 +52,14 @@ final class EngineIndexer {
     }
     starts[shares.size()] = written;
     List<Path> files =
-        IntStream.range(0, shares.size())
-            .parallel()
-            .mapToObj(i -> segment(starts[i], starts[i + 1]))
+        Stream.concat(
+                ShardSet.range(0, workload.shards()).cut(copysets).stream()
+                    .map(own -> segment(0, starts[1], own)),
+                IntStream.range(1, shares.size())
+                    .mapToObj(
+                        i ->
+                            segment(
+                                starts[i], starts[i + 1], ShardSet.range(0, workload.shards()))))
             .toList();
     long bytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
     out.printf("%d documents take %d bytes each%n", written, bytes / written);
@@ -72,24 +81,28 @@ final class EngineIndexer {
             .toList());
   }
 
-  private Path segment(int from, int to) {
-    Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
+  private Path segment(int from, int to, ShardSet shards) {
+    String name = "%d-%d-in-%d-from-%d".formatted(from, to, shards.size(), shards.next(0));
+    Path file = workload.folder().resolve(name);
     if (Files.exists(file)) {
       return file;
     }
+    int[] numbers =
+        IntStream.range(from, to).filter(n -> shards.contains(workload.key(n).shard())).toArray();
     try (var flushes = new OwnedSections(BlockPool.ofProcess())) {
       List<Segment> flushed =
-          IntStream.range(0, Math.ceilDiv(to - from, FLUSHED_DOCUMENTS))
+          IntStream.range(0, Math.ceilDiv(numbers.length, FLUSHED_DOCUMENTS))
               .parallel()
-              .map(i -> from + i * FLUSHED_DOCUMENTS)
-              .mapToObj(start -> flush(start, Math.min(to, start + FLUSHED_DOCUMENTS), flushes))
+              .map(i -> i * FLUSHED_DOCUMENTS)
+              .mapToObj(start -> flush(numbers, start, flushes))
               .toList();
       return merging.get(() -> write(flushed, file));
     }
   }
 
-  private Segment flush(int from, int to, OwnedSections sections) {
-    Segment buffer = buffer(from, to);
+  private Segment flush(int[] numbers, int from, OwnedSections sections) {
+    int to = Math.min(numbers.length, from + FLUSHED_DOCUMENTS);
+    Segment buffer = buffer(Arrays.copyOfRange(numbers, from, to));
     Path file = workload.folder().resolve("flush-" + from);
     Segment segment = flushing.get(() -> IndexFiles.read(write(List.of(buffer), file), sections));
     try {
@@ -100,9 +113,9 @@ final class EngineIndexer {
     return segment;
   }
 
-  private Segment buffer(int from, int to) {
+  private Segment buffer(int[] numbers) {
     var buffer = new WriteBuffer(mapping, null);
-    for (int number : IntStream.range(from, to).toArray()) {
+    for (int number : numbers) {
       byte[] source = workload.source(number);
       AnalyzedDocument document = analyzing.get(() -> analyzer.analyze(source));
       var _ = buffering.get(() -> buffer.add(workload.key(number), document));

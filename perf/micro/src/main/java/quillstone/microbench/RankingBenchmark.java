@@ -51,7 +51,9 @@ public final class RankingBenchmark implements Callable<Integer> {
     /** The top 20 of five scattered shards. */
     FEW_SHARDS,
     /** The same with the node's 20th best score as the floor, as for a hedge. */
-    HEDGE
+    HEDGE,
+    /** What a cluster of 27 nodes sends each: see {@link ClusterJobs}. */
+    CLUSTER
   }
 
   private static final int FEW = 5;
@@ -71,6 +73,9 @@ public final class RankingBenchmark implements Callable<Integer> {
 
   @Option(names = "--segments", split = ",", description = "The segments' relative sizes.")
   private List<Double> segments = List.of(80.0, 15.0, 4.0, 1.0);
+
+  @Option(names = "--copysets", description = "The first segment is divided among so many.")
+  private int copysets = 1;
 
   @Option(names = "--buffered", description = "Documents in the write buffer.")
   private int buffered = 1000;
@@ -145,7 +150,7 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = workload();
-    IndexFiles files = new EngineIndexer(workload).build(segments, buffered, out);
+    IndexFiles files = new EngineIndexer(workload).build(segments, copysets, buffered, out);
     EngineIndex ours = files.open();
     if (saved != null) {
       List<Comparison.Job> jobs =
@@ -218,7 +223,8 @@ public final class RankingBenchmark implements Callable<Integer> {
 
   private QueryMix mix(Workload workload) throws IOException {
     Corpus corpus = workload.corpus();
-    return new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
+    return new QueryMix(
+        mixKind, corpus, workload.documents() * workload.spacing(), seed, Share.ALL, given(corpus));
   }
 
   private List<Comparison.Job> jobs(Mode mode, QueryMix mix, EngineIndex ours, int count) {
@@ -273,7 +279,7 @@ public final class RankingBenchmark implements Callable<Integer> {
     int size = corpus instanceof TextCorpus real ? Math.min(documents, real.size()) : documents;
     String name =
         text.isEmpty() ? (narrow ? "narrow-" : "wide-") + seed : "text-" + text.hashCode();
-    long spacing = Math.max(1, archive / size);
+    long spacing = modes.contains(Mode.CLUSTER) ? ClusterJobs.LEAVES : Math.max(1, archive / size);
     Path own = folder.resolve(name + "-" + size + (spacing > 1 ? "-every-" + spacing : ""));
     return new Workload(
         corpus,
@@ -294,6 +300,9 @@ public final class RankingBenchmark implements Callable<Integer> {
   private Comparison.Job job(
       Mode mode, TextQuery drawn, Statistics statistics, EngineIndex ours, Random random) {
     Task.Rank task = task(drawn, mode == Mode.COUNT ? Long.MAX_VALUE : 0, statistics);
+    if (mode == Mode.CLUSTER) {
+      return new ClusterJobs(ours, copysets).draw(drawn, task, random);
+    }
     ShardSet searched =
         mode == Mode.FEW_SHARDS || mode == Mode.HEDGE
             ? ShardSet.of(random.ints(FEW, 0, shards).toArray())

@@ -20,6 +20,7 @@ public record SavedSearches(IndexFiles index, List<Saved> searches) {
   /** A search, and the rows of the report in which it counts. */
   record Saved(List<String> rows, Task.Rank task, ShardSet shards) {}
 
+  private static final int FEW = 5;
   private static final Codec<SavedSearches> FORMAT = Codec.of(SavedSearches.class);
 
   static void write(IndexFiles index, List<Comparison.Job> jobs, Path file) throws IOException {
@@ -31,7 +32,9 @@ public record SavedSearches(IndexFiles index, List<Saved> searches) {
             case Filter.Kind _, Filter.Source _ -> "~filtered";
             case Filter.Published _, Filter.Both _ -> "~range";
           };
-      List<String> rows = List.of(job.query().queryClass().label(), filter, "~~all");
+      String width =
+          job.shards().size() <= FEW ? "~few shards" : "~" + job.shards().size() + " shards";
+      List<String> rows = List.of(job.query().queryClass().label(), filter, width, "~~all");
       searches.add(new Saved(rows, job.task(), job.shards()));
     }
     Files.write(file, FORMAT.encode(new SavedSearches(index, searches)));

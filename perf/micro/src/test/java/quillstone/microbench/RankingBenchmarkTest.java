@@ -24,6 +24,21 @@ class RankingBenchmarkTest {
   }
 
   @Test
+  void aClustersJobsAreSavedAndReplayed() {
+    Path saved = folder.resolve("saved");
+    var _ =
+        run("--docs=3000", "--copysets=3", "--modes=CLUSTER", "--queries=99", "--save=" + saved);
+    var out = new ByteArrayOutputStream();
+    String build = System.getProperty("java.class.path") + "=" + saved;
+
+    assertThat(
+            new CommandLine(new BuildComparison(new PrintStream(out, true, UTF_8)))
+                .execute("--warm-up=0", "--rounds=1", build))
+        .isZero();
+    assertThat(out.toString(UTF_8)).contains("~6 shards", "~9 shards", "~few shards");
+  }
+
+  @Test
   void realTextAndQueriesScoreAsLuceneDoes() {
     Path data = Path.of(System.getProperty("quillstone.home"), "../shared/data");
     assumeTrue(Files.isDirectory(data), "the sample of real text is absent");
