@@ -53,7 +53,8 @@ final class CandidateScorer {
 
   /** The same, but it gives up and returns false if over so many of them seem to tie. */
   boolean offerUnlessTied(DocBatch batch, TopScores top, double mostTies) {
-    batch.removeAll(dead, scope.offered);
+    // Whether a document is dead takes a miss of the cache, and few reach the bar.
+    batch.removeAll(root.narrowsExactly ? Deletions.NONE : dead, scope.offered);
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
       int before = top.ties();
       DocBatch best = batch.takeBest((int) count);
@@ -83,6 +84,7 @@ final class CandidateScorer {
   private void offerOnce(DocBatch batch, TopScores top) {
     score(batch, top);
     top.retainWanted(segment, batch);
+    batch.removeAll(dead, null);
     if (batch.size > 0) {
       IntHashSet seen = scope.offered == null ? new IntHashSet(4 * batch.size) : scope.offered;
       scope.offered = seen;

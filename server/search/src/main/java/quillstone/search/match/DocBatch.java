@@ -185,11 +185,12 @@ final class DocBatch extends PostingBatch {
     size = kept;
   }
 
-  /** Keeps, with their impacts, the documents in some ranges. None is after the last range. */
-  void retainRanges(int[] ranges) {
-    int kept = 0;
-    int edge = size == 0 ? 0 : Bisection.first(0, ranges.length, each -> ranges[each] > docs[0]);
-    for (int i = 0; i < size; i++) {
+  /** Of the documents from an index on, keeps those in some ranges. None is after the last. */
+  void retainRanges(int[] ranges, int from) {
+    int kept = from;
+    int edge =
+        size == from ? 0 : Bisection.first(0, ranges.length, each -> ranges[each] > docs[from]);
+    for (int i = from; i < size; i++) {
       while (ranges[edge] <= docs[i]) {
         edge++;
       }

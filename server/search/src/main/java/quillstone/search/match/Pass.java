@@ -273,9 +273,13 @@ final class Pass {
     if (tier.size == 0) {
       range = ranges.length;
     } else if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
-      nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
+      // Each batch waits for memory in every list, however few of its documents are left.
+      do {
+        int kept = batch.size;
+        nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
+        searched.retain(batch, kept);
+      } while (nextDoc < searched.to() && batch.size < DocBatch.CAPACITY / 2);
       range = nextDoc < searched.to() ? 0 : ranges.length;
-      searched.retain(batch);
     } else {
       while (range < ranges.length && batch.hasRoom()) {
         int to = ranges[range + 1];

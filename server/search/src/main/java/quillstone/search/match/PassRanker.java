@@ -19,6 +19,12 @@ public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
   private static final int DOCS_PER_LOOKUP = 250;
 
+  /**
+   * Or as so many that a filter has left out between its ranges. Each list is then entered in
+   * hundreds of places, which a pass mostly avoids.
+   */
+  private static final int FILTERED_OUT_PER_LOOKUP = 50;
+
   /** Or as summing so many postings. */
   private static final double POSTINGS_PER_LOOKUP = 7;
 
@@ -141,6 +147,12 @@ public final class PassRanker {
         WINDOWS_COST
             + SEGMENT_WINDOWS_COST * segments.open
             + (double) segments.openDocs() / DOCS_PER_LOOKUP;
+    for (int i = 0; i < segments.scopes.length; i++) {
+      Scope scope = segments.scopes[i];
+      if (scope.isFiltered && segments.isOpen(i)) {
+        budget += (scope.to() - scope.from() - scope.docs) / (double) FILTERED_OUT_PER_LOOKUP;
+      }
+    }
     budgetHasSums = false;
   }
 

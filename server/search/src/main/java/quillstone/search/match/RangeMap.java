@@ -27,10 +27,10 @@ final class RangeMap {
   }
 
   /** See {@link DocBatch#retainRanges}. */
-  void retain(DocBatch batch) {
-    int kept = 0;
+  void retain(DocBatch batch, int from) {
+    int kept = from;
     long anyCut = 0;
-    for (int i = 0; i < batch.size; i++) {
+    for (int i = from; i < batch.size; i++) {
       int doc = batch.docs[i];
       batch.docs[kept] = doc;
       batch.impacts[kept] = batch.impacts[i];
@@ -39,7 +39,7 @@ final class RangeMap {
     }
     batch.size = kept;
     if ((anyCut & 1) != 0) {
-      batch.retainRanges(ranges);
+      batch.retainRanges(ranges, from);
     }
   }
 }

@@ -87,13 +87,13 @@ final class Scope extends Binding {
     return lowestIds;
   }
 
-  /** Keeps, with their impacts, the documents that it covers. None is after its end. */
-  void retain(DocBatch batch) {
+  /** See {@link DocBatch#retainRanges}. */
+  void retain(DocBatch batch, int from) {
     if (ranges.length < RangeMap.MIN_EDGES) {
-      batch.retainRanges(ranges);
+      batch.retainRanges(ranges, from);
     } else {
       map = map == null ? new RangeMap(ranges) : map;
-      map.retain(batch);
+      map.retain(batch, from);
     }
   }
 
