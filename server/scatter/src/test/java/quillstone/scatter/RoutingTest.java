@@ -106,6 +106,27 @@ class RoutingTest {
   }
 
   @Test
+  void aNodeWithLeaveToStopIsAskedOnlyAsALastResortUntilItsNextStart() {
+    NodeId leaving = replicas.getFirst();
+    cluster.leaving.add(leaving);
+    searchExactly(20);
+    asked.clear();
+    cluster.world.runFor(2 * SECONDS);
+    searchExactly(20);
+    assertThat(asked).doesNotContain(leaving);
+
+    replicas.subList(1, 3).forEach(other -> cluster.unproven.put(other, theirShards));
+    searchExactly(1);
+
+    cluster.unproven.clear();
+    cluster.leaving.clear();
+    cluster.world.runFor(11 * SECONDS);
+    asked.clear();
+    searchExactly(20);
+    assertThat(asked).contains(leaving);
+  }
+
+  @Test
   void markedReplicasAreNotAsked() {
     List<Mark> marks = List.of(markAgainst(0), markAgainst(1));
     cluster.evidence =

@@ -107,6 +107,11 @@ final class Peer {
     return liveness.wasHeardWithin(RECENT_NANOS, nowNanos) ? outlook : Outlook.CLEAR;
   }
 
+  /** Whether it last said that it has leave to stop. A probe finds its next process. */
+  boolean isLeaving() {
+    return outlook.leaving();
+  }
+
   /** Whether its {@link #wait} is known, and less work would shorten it. */
   boolean showsItsQueue(long nowNanos) {
     return liveness.wasHeardWithin(RECENT_NANOS, nowNanos)

@@ -363,6 +363,7 @@ final class ShardQueue {
   private long riskNanos(Attempt attempt, int index) {
     Peer peer = peers.get(index);
     long nanos = PATIENCE_NANOS * attempt.gather.failures(peer, attempt.asked);
+    nanos += peer.isLeaving() ? PATIENCE_NANOS : 0;
     if (budget.isOverdrawn(index)) {
       // An old fault must not send a hedge back to the peer that is slow now.
       nanos += attempt.reason == Reason.HEDGE ? LATE_NANOS : 2 * PATIENCE_NANOS;
