@@ -16,6 +16,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>quillstone</groupId>
       <artifactId>quillstone-node</artifactId>
     </dependency>

@@ -16,6 +16,10 @@
       <artifactId>quillstone-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-search</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.lucene</groupId>
       <artifactId>lucene-queryparser</artifactId>
     </dependency>

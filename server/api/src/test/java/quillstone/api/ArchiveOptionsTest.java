@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,9 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.api.query.AliasFilters;
 import quillstone.model.schema.Alias;
@@ -72,6 +76,9 @@ class ArchiveOptionsTest {
             "{'%s': {'query': '%s', 'fields': ['na*']}}".formatted(type, plain),
             "{'%s': {'query': '%s', 'fields': ['title']}}".formatted(type, plain));
       }
+      assertThat(hitsOf("{'search_box': {'query': 'RENT'}}").findValuesAsText("_id"))
+          .containsExactlyInAnyOrderElementsOf(
+              hitsOf("{'match': {'title': 'RENT'}}").findValuesAsText("_id"));
       for (String type : List.of("term", "prefix", "wildcard")) {
         String end = type.equals("wildcard") && random.nextBoolean() ? "?" : "";
         assertSame(
@@ -85,6 +92,95 @@ class ArchiveOptionsTest {
           "{'function_score': {'query': {'match': {'title': '%s'}}, 'functions': [{'filter': {'term': {'code': '%s'}}, 'weight': 0.2}]}}"
               .formatted(plain, word));
     }
+  }
+
+  @Test
+  void functionsChangeTheShareOfTheirOwnClause() throws IOException {
+    for (int round = 0; round < 30; round++) {
+      String one = "{'match': {'title': '%s'}}".formatted(words(2));
+      String other = "{'match': {'title.asked': '%s'}}".formatted(words(1));
+      String weighed = "{'function_score': {'query': %s, 'weight': 2, 'boost': 2}}".formatted(one);
+      String boosted = "{'bool': {'must': %s, 'boost': 4}}".formatted(one);
+      for (String around :
+          List.of(
+              "{'bool': {'must': OTHER, 'should': OWN, 'boost': 2}}",
+              "{'dis_max': {'queries': [OWN, OTHER], 'tie_breaker': 0.5}}",
+              "{'function_score': {'query': OWN, 'random_score': {'seed': 1}, 'boost_mode': 'sum'}}")) {
+        String shape = around.replace("OTHER", other);
+        assertSame(shape.replace("OWN", weighed), shape.replace("OWN", boosted));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sum, 12, -3", "avg, 3, -1", "median, 2, -1"})
+  void aSortMayBlendADocumentsNumbers(String mode, long first, long second) throws IOException {
+    try (var numbers = new MappedIndex("", "'type': 'long'")) {
+      numbers.call("PUT /archive/_doc/1", "{'f': [8, 1, 2, 1]}");
+      numbers.call("PUT /archive/_doc/2", "{'f': [-1, -2]}");
+
+      assertThat(
+              numbers
+                  .call(
+                      "POST /archive/_search",
+                      "{'sort': {'f': {'order': 'desc', 'mode': '" + mode + "'}}}")
+                  .at("/hits/hits")
+                  .findValues("sort"))
+          .extracting(sort -> sort.get(0).asLong())
+          .containsExactly(first, second);
+    }
+  }
+
+  @Test
+  void aTextOfOnlyDocumentsCountsEachWordOnceAndKnowsNoPhrases() throws IOException {
+    try (var once =
+        new MappedIndex(
+            "", "'type': 'text', 'index_options': 'docs', 'fielddata': true", "a b a a", "b c")) {
+      JsonNode hits = once.call("GET /archive/_search?q=a%20c", "").at("/hits/hits");
+      String phrase = "{'query': {'match_phrase': {'f': 'b a'}}}";
+
+      assertThat(hits.findValues("_score"))
+          .containsExactly(hits.at("/1/_score"), hits.at("/0/_score"));
+      assertThat(once.call("POST /archive/_search", phrase).body()).contains("knows no phrases");
+      assertThat(
+              once.call("POST /archive/_search", "{'aggs': {'a': {'terms': {'field': 'f'}}}}")
+                  .at("/aggregations/a/buckets")
+                  .findValuesAsText("key"))
+          .containsExactly("b", "a", "c");
+    }
+  }
+
+  @Test
+  void aFieldKeepsItsOwnSimilarity() {
+    String json =
+        """
+        {"settings": {"similarity": {"weak": {"type": "BM25", "b": 0.25}}}, "mappings": {"properties": {
+          "body": {"type": "text"}, "name": {"type": "text", "similarity": "weak"}}}}""";
+    Mapping mapping = MappingJson.parse(json.getBytes(UTF_8));
+    var other = JsonNodeFactory.instance.objectNode().put("similarity.weak.b", 1);
+    var plain =
+        Options.parse(
+            "mapping", "{\"properties\": {\"name\": {\"type\": \"text\"}}}".getBytes(UTF_8));
+
+    assertThat(List.of(mapping.b(0), mapping.b(1))).containsExactly(0.75f, 0.25f);
+    assertThat(MappingJson.withSettings(mapping, other.objectNode())).isEqualTo(mapping);
+    assertThatThrownBy(() -> MappingJson.withSettings(mapping, other))
+        .hasMessageContaining("reindex");
+    assertThatThrownBy(() -> MappingJson.extend(mapping, plain)).hasMessageContaining("reindex");
+  }
+
+  @Test
+  void theOlderJavaClientIsSparedTheShardsThatItCannotRead() throws IOException {
+    assertThat(index.call("GET /archive/_search", "").body()).contains("\"_shard\"");
+    assertThat(
+            List.of(
+                index.call("GET /archive/_search?ignore_throttled=true", ""),
+                index.call("POST /archive/_msearch", "{'ccs_minimize_roundtrips': true}\n{}\n"),
+                index.call(
+                    "POST /archive/_mget",
+                    "{'docs': [{'_id': '1', 'stored_fields': null, 'version': -3, 'version_type': 'internal'}]}")))
+        .allSatisfy(
+            reply -> assertThat(reply.body()).contains("_source").doesNotContain("\"_shard\""));
   }
 
   @Test

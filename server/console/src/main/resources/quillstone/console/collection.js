@@ -8,7 +8,7 @@ import { showKeyAccepted } from "./key.js";
 
 const DEFAULT = "archive";
 
-/** Its `name`, its `indices` with their `shardCounts`, whether it `spans` several, the `caller`, and what `describeFields` gives. */
+/** Its `name`, its `indices` with their `shardCounts`, whether it `spans` several, the `caller`, whether that `takesDown` here, and what `describeFields` gives. */
 export let collection;
 
 /** Reads the collection that the address names, or else the default or the first. */
@@ -20,15 +20,21 @@ export async function fetchCollection() {
   const names = [...new Set(all)].filter((name) => permits(caller, name)).sort();
   const name = wanted || (names.includes(DEFAULT) ? DEFAULT : names[0]);
   offer(names, name);
+  // A receipt outlives its index.
+  if (!names.includes(name) && address.receipt && name) {
+    return { name, caller, shardCounts: {}, indices: [], spans: false, takesDown: false, ...describeFields({}) };
+  }
   if (!names.includes(name)) {
     throw clusterFailure(404, names.length
       ? { reason: `there is no collection “${name}” that you may read`, type: "index_not_found_exception" }
       : { reason: "there is no collection that you may read" });
   }
   const described = await fetchJson(encodeURIComponent(name));
-  const mappings = Object.values(described).map((index) => index.mappings);
+  const own = Object.keys(described).sort();
+  // Through a filtered alias, a key that may not name the index may only read.
+  const takesDown = caller.takedown && own.some((index) => permits(caller, index) || !indices[index]?.aliases[name]?.filter);
   const shardCounts = Object.fromEntries(Object.entries(described).map(([index, { settings }]) => [index, Number(settings.index.number_of_shards)]));
-  return { name, caller, shardCounts, indices: Object.keys(described).sort(), spans: mappings.length > 1, ...describeFields(mappings) };
+  return { name, caller, shardCounts, takesDown, indices: own, spans: own.length > 1, ...describeFields(described) };
 }
 
 export function enter(entered) {
@@ -44,6 +50,9 @@ export const homeOf = (index) => (index && permits(collection.caller, index) ? i
 
 /** The part of an address that tells apart the documents of one id. An alias may have gained an index. */
 export const placeOf = (index) => ({ in: collection.spans || !collection.indices.includes(index) ? index : "" });
+
+/** Each arrow key in the menu of collections opens another, and must leave the focus there. */
+export const isChoosing = () => document.activeElement === byId("index");
 
 function permits({ indices }, name) {
   const fits = (pattern) => new RegExp(`^${pattern.replace(/[^\w*]/g, "\\$&").replaceAll("*", ".*")}$`).test(name);

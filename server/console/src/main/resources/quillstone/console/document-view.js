@@ -82,7 +82,7 @@ function draw({ hit, left, others }) {
   }
   if (!hit || isTakenDown(hit)) {
     warn("document-warning", "No document has this id. It was taken down or deleted, or the address is mistyped.");
-    if (collection.caller.takedown) {
+    if (collection.takesDown) {
       byId("document").append(element("a", { href: linkTo({ doc: "", receipt: address.doc }) }, "Look for its receipt"));
     }
     return;
@@ -92,8 +92,8 @@ function draw({ hit, left, others }) {
   }
   const snippets = snippetsOf(hit);
   const fields = new Map([...valuesOf(hit._source)].map(([path, values]) => [path, withMarks(values, snippets.get(path))]));
-  const title = fields.get(collection.title)?.join(", ") ?? hit._id;
-  fields.delete(collection.title);
+  const title = fields.get(collection.titleIn(hit._index))?.join(", ") ?? hit._id;
+  fields.delete(collection.titleIn(hit._index));
   if (fields.get("id")?.join() === hit._id) {
     fields.delete("id");
   }

@@ -6,17 +6,27 @@ const TITLE_NAMES = [/^title$/i, /^(case_?name|headline|subject|heading|caption|
 export const isDate = ({ type }) => type === "date" || type === "date_nanos";
 const isFacet = (field) => field.type === "keyword" || field.type === "boolean" || isDate(field);
 
-/** A field has a `path`, a `type` and a `source`, which for a sub-field is its parent's path. */
-export function describeFields(mappings) {
-  const all = mappings.flatMap(({ properties }) => fieldsIn(properties, ""));
-  const fields = [...new Map(all.filter(({ indexed }) => indexed).map((field) => [field.path, field])).values()];
-  const strings = all.filter(({ type }) => type === "text" || type === "keyword").map(({ source }) => source);
+/** Takes the indices by name. A field has a `path`, a `type` and a `source`, which for a sub-field is its parent's path. */
+export function describeFields(indices) {
+  const byIndex = new Map(Object.entries(indices).map(([name, { mappings }]) => [name, fieldsIn(mappings.properties, "")]));
+  const byPath = Map.groupBy([...byIndex.values()].flat().filter(({ indexed }) => indexed), ({ path }) => path);
+  const fields = [...byPath.values()].map((alike) => alike.at(-1));
+  const facets = fields.filter((field) => isFacet(field) && byPath.get(field.path).every(({ type }) => type === field.type));
+  const titles = new Map([...byIndex].map(([name, own]) => [name, titleOf(own)]));
   return {
     fields,
     texts: fields.filter(({ type }) => type === "text"),
-    facets: fields.filter(isFacet),
-    title: TITLE_NAMES.flatMap((name) => strings.filter((path) => name.test(path)))[0] ?? "title",
+    facets,
+    // Every index must have the field of a sort.
+    dates: facets.filter((field) => isDate(field) && byPath.get(field.path).length === byIndex.size),
+    titles: [...new Set(titles.values())],
+    titleIn: (index) => titles.get(index) ?? [...titles.values()][0],
   };
+}
+
+function titleOf(fields) {
+  const strings = fields.filter(({ type }) => type === "text" || type === "keyword").map(({ source }) => source);
+  return TITLE_NAMES.flatMap((name) => strings.filter((path) => name.test(path)))[0] ?? "title";
 }
 
 function fieldsIn(properties = {}, prefix, parent) {

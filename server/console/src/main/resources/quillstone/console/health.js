@@ -20,7 +20,7 @@ export async function refreshHealth() {
   const [text, title] = BADGES[status] ?? ["", ""];
   warn("health", text);
   Object.assign(byId("health"), { title, className: `badge ${status}` });
-  warn("health-warnings", warnings.join("\n"));
+  warn("health-warnings", [...new Set(warnings)].join("\n"));
   return failure;
 }
 

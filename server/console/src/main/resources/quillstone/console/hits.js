@@ -17,7 +17,7 @@ byId("hits").addEventListener("focusin", ({ target }) => {
   lastPlace = [...byId("hits").children].indexOf(target.closest("li"));
 });
 
-const facts = () => collection.facets.filter(({ path, source }) => source === path && path !== collection.title).slice(0, MOST_FACTS);
+const facts = () => collection.facets.filter(({ path, source }) => source === path && !collection.titles.includes(path)).slice(0, MOST_FACTS);
 const keyOf = (place) => `open ${place.in} ${place.doc}`;
 
 export const hitsRequest = () => ({
@@ -25,7 +25,7 @@ export const hitsRequest = () => ({
   sort: chosenOrder().sort,
   from: hitsBefore(),
   size: PAGE_SIZE,
-  _source: [collection.title, ...facts().map(({ path }) => path)],
+  _source: [...collection.titles, ...facts().map(({ path }) => path)],
   version: true,
   track_total_hits: true,
   highlight: highlighting({ number_of_fragments: 2, fragment_size: 160, no_match_size: 160 }),
@@ -44,8 +44,9 @@ export const nearestHit = () => [...byId("hits").querySelectorAll("a")].slice(0,
 
 function item(hit) {
   const [values, snippets] = [valuesOf(hit._source), snippetsOf(hit)];
-  const title = withMarks(values.get(collection.title) ?? [hit._id], snippets.get(collection.title)).join(", ");
-  snippets.delete(collection.title);
+  const titlePath = collection.titleIn(hit._index);
+  const title = withMarks(values.get(titlePath) ?? [hit._id], snippets.get(titlePath)).join(", ");
+  snippets.delete(titlePath);
   const all = [...snippets.values()].flat();
   const shown = (all.some(hasMarks) ? all.filter(hasMarks) : all).slice(0, MOST_SNIPPETS);
   const known = facts().flatMap(({ path, type }) =>

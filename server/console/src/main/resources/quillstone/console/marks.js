@@ -12,7 +12,7 @@ export const unmarked = (text) => text.replaceAll(MARK, "");
 
 /** The `highlight` of every text field. The title is never cut. */
 export function highlighting(options) {
-  const fields = collection.texts.map(({ path, source }) => [path, source === collection.title ? WHOLE : options]);
+  const fields = collection.texts.map(({ path, source }) => [path, collection.titles.includes(source) ? WHOLE : options]);
   return fields.length ? { pre_tags: [MARK], post_tags: [MARK], fields: Object.fromEntries(fields) } : undefined;
 }
 

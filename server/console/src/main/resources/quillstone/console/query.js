@@ -26,7 +26,7 @@ function clauseOf([path, value]) {
 
 /** Each has its `value` in an address, a `label`, and the request's `sort`. */
 export function orders() {
-  const dates = collection.facets.filter(isDate);
+  const { dates } = collection;
   const by = (path, order, label) =>
     ({ value: `${path}:${order}`, label: dates.length > 1 ? `${label}, by ${path}` : label, sort: [{ [path]: order }] });
   return [{ value: "", label: "Best first" },

@@ -1,8 +1,8 @@
 // The page of an id's receipt, or of one for each index of an alias.
 
 import { TO_HITS, address, linkTo } from "./address.js";
-import { clusterFailure } from "./api.js";
-import { collection, homeOf } from "./collection.js";
+import { clusterFailure, fetchJson } from "./api.js";
+import { collection, homeOf, isChoosing } from "./collection.js";
 import { byId, element, redraw, warn } from "./dom.js";
 import { explain } from "./failures.js";
 import { Loader } from "./loader.js";
@@ -18,7 +18,7 @@ export const receiptView = {
   show() {
     take([]);
     byId("all-receipts").href = linkTo({ ...TO_HITS, receipts: true });
-    this.focus();
+    isChoosing() || this.focus();
     loader.load();
   },
   leave: () => loader.abandon(),
@@ -32,8 +32,11 @@ export const receiptView = {
 
 const found = () => answers.filter((answer) => answer.found);
 
-function lookUp() {
-  const { name, spans, indices } = collection;
+async function lookUp() {
+  const { name } = collection;
+  // An alias may have gained an index since the page was opened.
+  const indices = await fetchJson(encodeURIComponent(name)).then(Object.keys, () => collection.indices);
+  const spans = indices.length > 1;
   const homes = new Set((spans && !address.in ? indices : [address.in]).map(homeOf));
   return Promise.all([...homes].map((home) => fetchReceipt(home, address.receipt))).catch((failure) => {
     throw failure.status === 400 && spans && homes.has(name)

@@ -2,7 +2,7 @@
 
 import { TO_HITS, go, linkTo } from "./address.js";
 import { clusterFailure } from "./api.js";
-import { collection } from "./collection.js";
+import { collection, isChoosing } from "./collection.js";
 import { byId, element, redraw, say, warn } from "./dom.js";
 import { explain } from "./failures.js";
 import { Loader } from "./loader.js";
@@ -28,7 +28,7 @@ export const receiptsView = {
     draw();
     warn("receipts-warning", "");
     say("receipts-summary", "Loading…");
-    this.focus();
+    isChoosing() || this.focus();
     loader.load();
   },
   leave: () => loader.abandon(),

@@ -25,7 +25,7 @@ export const closeTakedown = () => byId("takedown").close();
 export function takedownButton(hit, title) {
   const properties = { key: keyOf(hit), className: "small take-down", ariaLabel: `Take down ${title}, in ${hit._index}`,
     onclick: () => offer(hit, title) };
-  return collection.caller.takedown ? [element("button", properties, "Take down")] : [];
+  return collection.takesDown ? [element("button", properties, "Take down")] : [];
 }
 
 export function refreshOpenReceipt() {

@@ -24,7 +24,7 @@ export function showView(before) {
   document.title = [view.title(), collection.name, "Quillstone"].filter(Boolean).join(" · ");
   const link = (text, to, receipts) =>
     element("a", { key: text, href: linkTo({ ...TO_HITS, receipts }), ariaCurrent: view === to ? "page" : null }, text);
-  redraw(byId("views"), [link("Search", searchView, false), ...(collection.caller.takedown ? [link("Receipts", receiptsView, true)] : [])]);
+  redraw(byId("views"), [link("Search", searchView, false), ...(collection.takesDown ? [link("Receipts", receiptsView, true)] : [])]);
   view.show(before);
 }
 

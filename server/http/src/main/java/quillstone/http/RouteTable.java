@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RouteTable {
   private static final String ALLOW = "allow";
   private static final Set<String> ALWAYS_ACCEPTED =
-      Set.of("pretty", "human", "error_trace", PathFilter.PARAMETER);
+      Set.of("pretty", "human", "error_trace", "ignore_throttled", PathFilter.PARAMETER);
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000)
           .mapToObj(Duration::ofMillis)

@@ -168,6 +168,7 @@ final class CoordinatorRole {
     var inquiries = JobInquiries.start(writes, network, jobs);
     var unheard =
         new UnheardReindexes(inquiries, () -> undrainedCoordinatorsIn(controllers.state()));
+    controllers.watch(writes, _ -> indices.review());
     var swaps = new Swaps(collections, indices, listings, unheard);
     var status = new StatusView(controllers, collection);
     var stats = new IndexStatsReader(status, usages);

@@ -44,13 +44,26 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
     return searches.search(search.fetching(known), fresh, deadlineNanos);
   }
 
-  private static boolean isOfEarlierRelease(Search search) {
+  private boolean isOfEarlierRelease(Search search) {
     Rescoring rescoring = search.rescoring();
-    return search.facets().stream().allMatch(Facet::isOfEarlierRelease)
-        && search.sort().stream().noneMatch(key -> key.byLastValue() || key.missingFirst())
+    return search.facets().stream()
+            .allMatch(facet -> Facet.isOfEarlierRelease(facet) && !countsText(facet))
+        && search.sort().stream()
+            .noneMatch(key -> key.byLastValue() || key.missingFirst() || key.blend() != null)
         && (rescoring == null
-            || rescoring.functions().stream()
-                .noneMatch(it -> it.curve() instanceof ScoreCurve.Shuffle));
+            || (rescoring.scored() == null
+                && rescoring.functions().stream()
+                    .noneMatch(it -> it.curve() instanceof ScoreCurve.Shuffle)));
+  }
+
+  private boolean countsText(Facet facet) {
+    return switch (facet) {
+      case Facet.Filtered(_, Facet inner) -> countsText(inner);
+      case Facet.Nested(Facet outer, Facet inner) -> countsText(outer) || countsText(inner);
+      default ->
+          mapping.fields().stream()
+              .anyMatch(it -> it.type() == Mapping.Type.TEXT && it.name().equals(facet.field()));
+    };
   }
 
   private boolean isIndexed(Fetch.Highlight highlight) {

@@ -99,7 +99,7 @@ final class SegmentSorter {
     if (scoreKey == 0 && first.descending) {
       scores.scoreAbove(search, new ScoreBar(), (doc, score) -> offer(search, doc, score));
     } else if (scoreKey == 0) {
-      search.scoreWindow((doc, score) -> offer(search, doc, score));
+      scores.scoreAll(search, (doc, score) -> offer(search, doc, score));
     } else if (search.goesBackward()) {
       search.window().forEachBackward(doc -> offer(search, doc, Float.NaN));
     } else {

@@ -46,6 +46,10 @@ final class SortCollector implements HitCollector {
   private final @Nullable List<Value> after;
   private final int limit;
   private final boolean needsScores;
+
+  /** A blend is no value of a column, so it has no place, and segments are read as a buffer is. */
+  private final boolean blends;
+
   private final HitOrder hitOrder;
   private final Comparator<Candidate> order;
   private final SortColumn[] columns;
@@ -84,7 +88,7 @@ final class SortCollector implements HitCollector {
     floor = search.sort().isEmpty() ? task.floor() : null;
     sort = floor == null ? search.sort() : List.of(new SortKey(SortKey.SCORE, true));
     collapse = search.collapse();
-    scores = WindowScores.of(search, filters);
+    scores = WindowScores.of(task, filters);
     account.charge(
         (long) KEY_BYTES
             * search.limit()
@@ -93,6 +97,7 @@ final class SortCollector implements HitCollector {
     after = search.after();
     limit = search.limit();
     needsScores = sort.stream().anyMatch(key -> key.field().equals(SortKey.SCORE));
+    blends = sort.stream().anyMatch(key -> key.blend() != null);
     hitOrder = new HitOrder(sort);
     order =
         Comparator.comparing(Candidate::sortValues, hitOrder::compareValues)
@@ -193,7 +198,7 @@ final class SortCollector implements HitCollector {
 
   private void narrow(SegmentSearch search) {
     IdOrder ids = requireNonNull(segment).idOrder();
-    if (ids != null) {
+    if (ids != null && !blends) {
       if (sorter == null) {
         BestRows rows =
             collapse == null
@@ -205,7 +210,9 @@ final class SortCollector implements HitCollector {
       return;
     }
     Value bar = last == null ? null : last.sortValues().getFirst();
-    if (bar instanceof Value.Numeric(long number) && !firstKey.missingFirst()) {
+    if (bar instanceof Value.Numeric(long number)
+        && !firstKey.missingFirst()
+        && firstKey.blend() == null) {
       columns[0].retainUpTo(search.window(), number);
     } else if (bar instanceof Value.Score(float score) && firstKey.descending()) {
       scores.narrow(search, score);
@@ -226,7 +233,7 @@ final class SortCollector implements HitCollector {
       sorter.collect(search);
     } else if (needsScores) {
       scores.startWindow(search);
-      search.scoreWindow((doc, score) -> offer(doc, scores.score(doc, score)));
+      scores.scoreAll(search, (doc, score) -> offer(doc, scores.score(doc, score)));
     } else {
       search.window().forEach(doc -> offer(doc, Float.NaN));
     }

@@ -3,6 +3,7 @@ package quillstone.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Bisection;
@@ -45,6 +46,8 @@ final class SortColumn {
   final boolean missingFirst;
 
   private final boolean byLastValue;
+  private final SortKey.@Nullable Blend blend;
+  private final Mapping.Type type;
   private final long missingPlace;
   private final Segment segment;
   private final SearchAccount account;
@@ -60,15 +63,16 @@ final class SortColumn {
     missingFirst = key.missingFirst();
     byLastValue = key.byLastValue();
     missingPlace = missingFirst ? 2 - LAST : LAST;
+    blend = key.blend();
     int number = mapping.numberOf(key.field());
+    type = number < 0 ? Mapping.Type.KEYWORD : mapping.fields().get(number).type();
     field = number < 0 ? null : segment.field(number);
     column = field == null ? null : field.column();
-    boolean numeric = number >= 0 && !mapping.fields().get(number).type().isTextual();
     kind =
         switch (key.field()) {
           case SortKey.SCORE -> Kind.SCORE;
           case SortKey.ID -> Kind.ID;
-          default -> numeric ? Kind.NUMBER : Kind.KEYWORD;
+          default -> type.isTextual() ? Kind.KEYWORD : Kind.NUMBER;
         };
   }
 
@@ -85,6 +89,13 @@ final class SortColumn {
     }
     if (kind == Kind.ID) {
       return new Value.Text(new String(segment.id(doc), UTF_8));
+    }
+    if (column != null && blend != null) {
+      int start = column.start(doc);
+      long[] numbers = new long[column.start(doc + 1) - start];
+      Arrays.setAll(numbers, i -> column.number(column.ordinal(start + i)));
+      account.poll((long) Long.SIZE * numbers.length);
+      return numbers.length == 0 ? MISSING : new Value.Numeric(blend.of(type, numbers));
     }
     Value best = MISSING;
     if (column != null) {

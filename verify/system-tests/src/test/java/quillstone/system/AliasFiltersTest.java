@@ -314,6 +314,33 @@ class AliasFiltersTest {
     calls.ok("PUT " + index + "/_mapping", alias.formatted("case.sealed"));
   }
 
+  @Test
+  void noAlertShowsASearchOrADocumentThatAnAliasHides() {
+    calls.ok(
+        "PUT /saved",
+        """
+        {'aliases': {'saved-open': {'filter': {'term': {'open': true}}}}, 'mappings': {'properties': {
+          'q': {'type': 'percolator'}, 'open': {'type': 'boolean'}, 'body': {'type': 'text'}}}}""");
+    for (String id : List.of("true", "false", "gone")) {
+      calls.ok(
+          "PUT /saved/_doc/" + id,
+          "{'open': %s, 'q': {'query_string': {'query': 'buys'}}}".formatted(!id.equals("false")));
+    }
+    calls.ok("POST /saved/_takedown/gone", "");
+    String stored = "{'query': {'percolate': {'field': 'q', 'index': 'public', 'id': '%s'}}}";
+
+    assertThat(calls.ids("saved-open", stored.formatted("open"))).containsExactly("true");
+    assertThat(calls.send("POST /saved/_search", stored.formatted("hidden")).status())
+        .isEqualTo(404);
+
+    // The searches are of all fields, and were indexed before this one.
+    calls.ok("PUT /saved/_mapping", "{'properties': {'note': {'type': 'text'}}}");
+    assertThat(
+            calls.ids(
+                "saved", "{'query': {'percolate': {'field': 'q', 'document': {'note': 'buys'}}}}"))
+        .containsExactlyInAnyOrder("true", "false");
+  }
+
   /**
    * Each alias is older than its field. It may refuse only while some document could have stored
    * that field unindexed, and otherwise shows exactly those whose sources its filter passes.

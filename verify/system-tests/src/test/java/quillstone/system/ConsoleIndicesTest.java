@@ -50,7 +50,8 @@ class ConsoleIndicesTest extends InBrowser {
         ClusterFile.clientOptions(folder)
             .withCoordinators(List.of(URI.create(cluster.http("n1").url())))
             .withThrottling(false);
-    for (String key : List.of("clerk=takedown:both,notes,opinions", "desk=takedown:desk,both")) {
+    for (String key :
+        List.of("clerk=takedown:both,notes,opinions", "desk=takedown:desk,both,window")) {
       quillstone("credentials", "--out", credentials, "--key", key).expectSuccess();
     }
     admin("PUT /notes", "{'settings': {'number_of_shards': 2}, 'aliases': {'both': {}}}");
@@ -101,6 +102,40 @@ class ConsoleIndicesTest extends InBrowser {
     choose("both");
     await(() -> texts("#found-receipt dd").containsAll(List.of("auk", "notes", "sealed")));
     screenshot("receipt-of-alias");
+  }
+
+  @Test
+  void unlikeIndicesKeepTheirTitlesAndReceiptsOutliveTheirIndex() throws IOException {
+    admin(
+        "PUT /unlike-1",
+        "{'aliases': {'unlike': {}}, 'mappings': {'properties': {'title': {'type': 'text'}, 'day': {'type': 'date'}, 'court': {'type': 'keyword'}}}}");
+    admin(
+        "PUT /unlike-2",
+        "{'aliases': {'unlike': {}}, 'mappings': {'properties': {'headline': {'type': 'text'}, 'court': {'type': 'long'}}}}");
+    admin("PUT /unlike-1/_doc/1", "{'title': 'A grebe'}");
+    admin("PUT /unlike-2/_doc/2", "{'headline': 'Another grebe'}");
+    open("admin", "?index=unlike&q=grebe", 2);
+    assertThat(texts("#hits h3")).containsExactlyInAnyOrder("A grebe", "Another grebe");
+    assertThat(text("body")).doesNotContain("Newest first", "court");
+
+    follow("Receipts");
+    one("#index").sendKeys(Keys.ARROW_DOWN);
+    await(() -> text("#receipts-summary").equals("Nothing has been taken down."));
+    assertThat(focused()).isEqualTo(one("#index"));
+
+    admin("POST /unlike-2/_takedown/2", "{'reason': 'sealed'}");
+    admin("DELETE /unlike-2", "");
+    browser.get(browser.getCurrentUrl().replaceFirst("\\?.*", "?index=unlike-2&receipt=2"));
+    await(() -> texts("#found-receipt dd").contains("sealed"));
+  }
+
+  @Test
+  void aKeyOfAFilteredAliasIsOfferedNoTakedown() throws IOException {
+    admin("PUT /behind", "{'aliases': {'window': {'filter': {'match_all': {}}}}}");
+    admin("PUT /behind/_doc/1", "{'title': 'A petrel'}");
+    open("desk", "?index=window&q=petrel", 1);
+
+    assertThat(text("body")).doesNotContain("Take down", "Receipts");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.apache.commons.compress.compressors.CompressorStreamFactory.BZ
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.GZIP;
 import static org.apache.commons.compress.compressors.CompressorStreamFactory.ZSTANDARD;
 
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -29,6 +30,8 @@ public final class InputFile {
 
   /** A tar file is known by its first block. */
   private static final int HEAD_BYTES = 512;
+
+  private static final int MAX_WINDOW_LOG = 31;
 
   private InputFile() {}
 
@@ -94,6 +97,10 @@ public final class InputFile {
 
   /** The JDK's own reader takes anything unreadable after a member for the end of the input. */
   private static InputStream unpack(String packing, InputStream packed) throws IOException {
+    if (packing.equals(ZSTANDARD)) {
+      // Large dumps are packed with --long=31. The window is off the heap, and fills with the text.
+      return new ZstdInputStream(packed).setLongMax(MAX_WINDOW_LOG);
+    }
     return new CompressorStreamFactory(/* decompressUntilEOF= */ true)
         .createCompressorInputStream(packing, packed);
   }

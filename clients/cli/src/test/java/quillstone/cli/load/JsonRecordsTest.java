@@ -96,6 +96,18 @@ class JsonRecordsTest {
         .withMessageContaining(cause);
   }
 
+  @Test
+  void aZstdFileMayHaveTheLongestWindow() throws IOException {
+    byte[] text = A.getBytes(UTF_8);
+    int lastRawBlock = text.length << 3 | 1;
+    var file = new ByteArrayOutputStream();
+    file.write(new byte[] {0x28, (byte) 0xb5, 0x2f, (byte) 0xfd, 0, (byte) ((31 - 10) << 3)});
+    file.write(new byte[] {(byte) lastRawBlock, (byte) (lastRawBlock >> 8), 0});
+    file.write(text);
+
+    assertThat(read(file.toByteArray())).containsExactly(A);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"gz", "bzip2", "zstd"})
   void aCompressedFileIsReadWholeOrRefused(String compression) throws IOException {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import quillstone.api.input.Options;
+import quillstone.api.mapping.MappingJson;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
@@ -114,9 +115,14 @@ record AggregationScope(
     if (name.equals("_type")) {
       return Mapping.Field.of(name, ifUnmapped);
     }
-    if (name.startsWith("_") || (field != null && field.type() == Mapping.Type.TEXT)) {
+    if (name.startsWith("_")
+        || (field != null
+            && field.type() == Mapping.Type.TEXT
+            && !MappingJson.hasFielddata(field))) {
       throw ApiException.badRequest(
-          "cannot aggregate [" + name + "]: use a keyword, date or number field");
+          "cannot aggregate ["
+              + name
+              + "]: use a keyword, date or number field, or a text with [fielddata]");
     }
     if (field == null) {
       UnmappedFields.requireIgnored(mapping, name);

@@ -186,7 +186,12 @@ public final class GetApi {
       Options doc,
       @Nullable String routing,
       SourceChoice source) {
-    WriteOptions.requireAbsent(doc, List.of("version", "version_type"));
+    // OpenSearch's older Java client spells out that it wants no stored fields, and any version.
+    WriteOptions.requireAbsent(doc, List.of("stored_fields"));
+    if (!doc.text("version", "").equals("-3")
+        || !doc.text("version_type", "internal").equals("internal")) {
+      WriteOptions.requireAbsent(doc, List.of("version", "version_type"));
+    }
     String index =
         doc.node("_index") == null ? request.parameters().text("index") : doc.text("_index");
     Item item =

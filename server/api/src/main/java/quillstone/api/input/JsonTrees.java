@@ -1,5 +1,6 @@
 package quillstone.api.input;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -8,7 +9,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import quillstone.model.schema.Json;
 
@@ -16,7 +19,7 @@ import quillstone.model.schema.Json;
  * Reads JSON into a tree in which a number's text is what the client wrote. A number may stand for
  * an id or a keyword, and Jackson's own trees would turn {@code 12e3} into {@code 1.2E+4}.
  */
-final class JsonTrees {
+public final class JsonTrees {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   private static final class SpelledNumber extends DecimalNode {
@@ -35,8 +38,40 @@ final class JsonTrees {
 
   private JsonTrees() {}
 
+  /** The JSON of such a tree, with its numbers as they were written. */
+  public static byte[] bytesOf(JsonNode tree) {
+    var bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = Json.FACTORY.createGenerator(bytes)) {
+      write(tree, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void write(JsonNode node, JsonGenerator json) throws IOException {
+    if (node.isObject()) {
+      json.writeStartObject();
+      for (var member : node.properties()) {
+        json.writeFieldName(member.getKey());
+        write(member.getValue(), json);
+      }
+      json.writeEndObject();
+    } else if (node.isArray()) {
+      json.writeStartArray();
+      for (JsonNode element : node) {
+        write(element, json);
+      }
+      json.writeEndArray();
+    } else if (node.isTextual()) {
+      json.writeString(node.textValue());
+    } else {
+      json.writeRawValue(node.asText());
+    }
+  }
+
   /** The one value in the bytes, or the missing node if they are blank. */
-  static JsonNode read(byte[] bytes) throws IOException {
+  public static JsonNode read(byte[] bytes) throws IOException {
     try (JsonParser json = Json.FACTORY.createParser(bytes)) {
       if (json.nextToken() == null) {
         return NODES.missingNode();

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.analysis.AnalyzerSpec;
@@ -27,6 +28,7 @@ import quillstone.model.schema.SourceParser;
 final class FieldJson {
   private static final String DEFAULT_FORMAT = "strict_date_optional_time||epoch_millis";
   private static final String WILDCARD = "wildcard";
+  static final String PERCOLATOR = "percolator";
 
   /** What the search for faults goes on with. */
   private static final AnalyzerSpec UNSOUND = new AnalyzerSpec("", "{\"type\":\"keyword\"}");
@@ -42,9 +44,14 @@ final class FieldJson {
   private final Options options;
   private final AnalysisSettings settings;
   private final Faults faults;
+
+  /** The names of those that the settings define. */
+  private final Set<String> similarities;
+
   private final ObjectNode tuning = JsonNodeFactory.instance.objectNode();
 
-  FieldJson(Options options, AnalysisSettings settings, Faults faults) {
+  FieldJson(Options options, AnalysisSettings settings, Set<String> similarities, Faults faults) {
+    this.similarities = similarities;
     this.settings = settings;
     this.options = options;
     this.faults = faults;
@@ -53,6 +60,13 @@ final class FieldJson {
   /** Throws only for a field of no known type, whose other options mean nothing. */
   Field read(String path, boolean ignoresMalformedByDefault) {
     String typeName = options.required("type");
+    if (typeName.equals(PERCOLATOR)) {
+      if (!path.equals(options.name()) || options.node("fields") != null) {
+        faults.add(
+            "[" + options.name() + "] is a percolator, so it can neither be nor have a sub-field");
+      }
+      return new Field(options.name(), path, Mapping.Type.KEYWORD, Analysis.QUERY);
+    }
     Mapping.Type type = typeOf(typeName);
     readTuning(type);
     boolean isText = type == Mapping.Type.TEXT;
@@ -85,7 +99,8 @@ final class FieldJson {
             tuning.isEmpty() ? "" : tuning.toString(),
             analysis == Analysis.CUSTOM ? spec(ANALYZER, analyzer) : spec(NORMALIZER, normalizer),
             spec(ANALYZER, ofQueries),
-            spec(ANALYZER, ofPhrases));
+            spec(ANALYZER, ofPhrases),
+            isText && tuning.path("index_options").asText().equalsIgnoreCase("docs"));
     try {
       SourceParser.checkNullValue(field);
     } catch (InvalidValueException e) {
@@ -96,16 +111,20 @@ final class FieldJson {
 
   /** As in OpenSearch, any field but a text can be searched by its column alone. */
   boolean isIndexed(Field field) {
-    return flag("index", true) || (field.type() != Mapping.Type.TEXT && flag("doc_values", true));
+    return field.holdsQueries()
+        || flag("index", true)
+        || (field.type() != Mapping.Type.TEXT && flag("doc_values", true));
   }
 
   static String typeName(Field field) {
-    return field.leadingWildcards() ? WILDCARD : lower(field.type());
+    return field.holdsQueries()
+        ? PERCOLATOR
+        : field.leadingWildcards() ? WILDCARD : lower(field.type());
   }
 
   static void write(Field field, ObjectNode node) {
     node.put("type", typeName(field));
-    if (field.analysis() != Analysis.STANDARD && field.analysis() != Analysis.CUSTOM) {
+    if (!List.of(Analysis.STANDARD, Analysis.CUSTOM, Analysis.QUERY).contains(field.analysis())) {
       node.put(ANALYZER, nameOf(field.analysis()));
     }
     writeName(field.analyzer(), field.type() == Mapping.Type.TEXT ? ANALYZER : NORMALIZER, node);
@@ -170,10 +189,14 @@ final class FieldJson {
     TUNING_OBJECTS.forEach(key -> faults.object(options, key));
     Stream.concat(TUNING_FLAGS.stream(), TUNING_OBJECTS.stream()).forEach(this::keep);
     take("boost", "1", "1.0");
-    take("similarity", "bm25", "default");
+    if (similarities.contains(faults.orElse("", () -> options.text("similarity", "")))) {
+      keep("similarity");
+    } else {
+      take("similarity", "bm25", "default");
+    }
     if (type == Mapping.Type.TEXT) {
       take("norms", "true");
-      take("index_options", "positions", "offsets", "freqs");
+      take("index_options", "positions", "offsets", "freqs", "docs");
       take("position_increment_gap", Integer.toString(Analyzers.POSITION_GAP));
       take(
           "term_vector",

@@ -175,7 +175,7 @@ public final class MappingJson {
               .asText()
               .equalsIgnoreCase("bm25")) {
         throw ApiException.badRequest(
-            "remove [similarity] of [%s]: every field is scored by [index.similarity.default]"
+            "[similarity] of [%s] must name one that the settings define, since they change the default"
                 .formatted(field.name()));
       }
     }
@@ -195,6 +195,11 @@ public final class MappingJson {
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Whether a text's terms may be aggregated. */
+  public static boolean hasFielddata(Mapping.Field field) {
+    return FieldJson.objectOf(field.tuning()).path("fielddata").asBoolean();
   }
 
   /** The type that {@link #format} shows. */
@@ -254,11 +259,12 @@ public final class MappingJson {
   public static ObjectNode formatSettings(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode();
     if (mapping.k1() != Mapping.DEFAULT.k1() || mapping.b() != Mapping.DEFAULT.b()) {
-      root.withObject("/index/similarity/default")
-          .put("type", "BM25")
-          .put("k1", Float.toString(mapping.k1()))
-          .put("b", Float.toString(mapping.b()));
+      putSimilarity(root, "default", mapping.k1(), mapping.b());
     }
+    mapping
+        .rules()
+        .similarities()
+        .forEach((name, own) -> putSimilarity(root, name, own.k1(), own.b()));
     for (Mapping.Sort key : mapping.sort()) {
       ObjectNode sort = root.withObject("/index/sort");
       sort.withArrayProperty("field").add(key.field());
@@ -293,6 +299,15 @@ public final class MappingJson {
       root.withObject("/index/query/parse").put("allow_unmapped_fields", "true");
     }
     return root;
+  }
+
+  private static void putSimilarity(ObjectNode settings, String name, float k1, float b) {
+    settings
+        .withObject("/index/similarity")
+        .putObject(name)
+        .put("type", "BM25")
+        .put("k1", Float.toString(k1))
+        .put("b", Float.toString(b));
   }
 
   /**

@@ -11,7 +11,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,7 +54,9 @@ final class MappingReader {
   static final String TOO_MANY = "Limit of total fields [" + MAX_FIELDS + "] has been exceeded";
   private static final String ALLOW_UNMAPPED = "query.parse.allow_unmapped_fields";
   private static final String DEFAULT_FIELD = "query.default_field";
-  private static final String SIMILARITY = "similarity.default.";
+  private static final Pattern SIMILARITY_TYPE =
+      Pattern.compile("similarity\\.((?!(?i:bm25|default)\\.)[^.]{1,255})\\.type");
+  private static final int MAX_SIMILARITIES = 100;
 
   /**
    * Settings that tune OpenSearch's machinery, move its limits, or describe the index that they
@@ -95,6 +99,8 @@ final class MappingReader {
   private List<String> hidden = List.of();
   private final Map<String, String> aliases = new HashMap<>();
   private final List<String> defaultFields = new ArrayList<>();
+  private final Map<String, FieldRules.Similarity> similarities = new HashMap<>();
+  private final Map<String, String> scoredBy = new HashMap<>();
   private long nameChars;
 
   MappingReader(Options root, Reading reading) {
@@ -114,6 +120,8 @@ final class MappingReader {
     hidden = base.rules().hidden();
     aliases.putAll(base.rules().aliases());
     defaultFields.addAll(base.rules().defaultFields());
+    similarities.putAll(base.rules().similarities());
+    scoredBy.putAll(base.rules().scoredBy());
     settings = Options.empty("settings");
     analysis = AnalysisSettings.of(base);
     ignoresMalformed = base.rules().ignoresMalformed();
@@ -148,11 +156,14 @@ final class MappingReader {
     objects.put("", usual);
     analysis.check(faults);
     Options mappings = root.node("mappings") == null ? root : faults.object(root, "mappings");
-    faults.requireOneOf(settings, SIMILARITY + "type", "bm25");
-    faults.requireOneOf(settings, SIMILARITY + "discount_overlaps", "true");
+    FieldRules.Similarity usualScores = readSimilarity("default");
+    for (String key : settings.otherKeys()) {
+      Matcher named = SIMILARITY_TYPE.matcher(key);
+      if (named.matches() && similarities.size() < MAX_SIMILARITIES) {
+        similarities.put(named.group(1), readSimilarity(named.group(1)));
+      }
+    }
     faults.requireOneOf(settings, "mapping.coerce", "true");
-    float k1 = faults.orElse(0f, () -> settings.real(SIMILARITY + "k1", Mapping.DEFAULT.k1(), 100));
-    float b = faults.orElse(0f, () -> settings.real(SIMILARITY + "b", Mapping.DEFAULT.b(), 1));
     boolean allowsUnmapped = flag(settings, ALLOW_UNMAPPED, false);
     settings.otherKeys().stream().filter(IDLE_SETTING.asMatchPredicate()).forEach(settings::node);
     if (!described && SHARD_SETTINGS.stream().anyMatch(key -> settings.node(key) != null)) {
@@ -184,8 +195,17 @@ final class MappingReader {
         && !objects.containsValue(Dynamic.TRUE)) {
       faults.add("[properties] must name from 1 to " + MAX_FIELDS + " fields that are indexed");
     }
-    Mapping mapping = finish(k1, b, allowsUnmapped);
+    Mapping mapping = finish(usualScores.k1(), usualScores.b(), allowsUnmapped);
     return late == null ? mapping : late.storedIn(mapping);
+  }
+
+  private FieldRules.Similarity readSimilarity(String name) {
+    String start = "similarity." + name + ".";
+    faults.requireOneOf(settings, start + "type", "bm25");
+    faults.requireOneOf(settings, start + "discount_overlaps", "true");
+    return new FieldRules.Similarity(
+        faults.orElse(0f, () -> settings.real(start + "k1", Mapping.DEFAULT.k1(), 100)),
+        faults.orElse(0f, () -> settings.real(start + "b", Mapping.DEFAULT.b(), 1)));
   }
 
   private LateFields readLate() {
@@ -242,7 +262,9 @@ final class MappingReader {
             null,
             hidden,
             aliases,
-            defaultFields);
+            defaultFields,
+            similarities,
+            scoredBy);
     return new Mapping(
         fields,
         k1,
@@ -304,7 +326,10 @@ final class MappingReader {
     addition.withObjectProperty("properties").set("sample", definition.without("copy_to"));
     try {
       var bare = new Mapping(List.of(), 0, 0, List.of(), false, List.of(), analysis.json());
-      var _ = extend(bare, Options.of(name, addition));
+      var rules =
+          new FieldRules(
+              Map.of(), "", false, null, List.of(), Map.of(), List.of(), similarities, Map.of());
+      var _ = extend(bare.with(rules), Options.of(name, addition));
     } catch (IllegalArgumentException e) {
       faults.add("dynamic template [" + name + "]: " + e.getMessage());
     }
@@ -392,11 +417,19 @@ final class MappingReader {
   }
 
   private void addField(Options property, String path) {
-    var json = new FieldJson(property, analysis, faults);
+    var json = new FieldJson(property, analysis, similarities.keySet(), faults);
     Field field = json.read(path, ignoresMalformed);
     List<Field> kind = json.isIndexed(field) ? fields : unindexed;
     Field old = earlier.get(field.name());
     int place = old == null ? -1 : kind.indexOf(old);
+    String similarity =
+        similarities.isEmpty()
+            ? ""
+            : FieldJson.objectOf(field.tuning()).path("similarity").asText();
+    String own = similarities.containsKey(similarity) ? similarity : null;
+    if (old == null && own != null) {
+      scoredBy.put(field.name(), own);
+    }
     if (old == null) {
       kind.add(field);
       added.add(field.name());
@@ -404,7 +437,9 @@ final class MappingReader {
       faults.add(
           "mapper [%s] cannot be changed from type [%s] to [%s]"
               .formatted(field.name(), FieldJson.lower(old.type()), FieldJson.lower(field.type())));
-    } else if (place < 0 || !field.mayReplace(old)) {
+    } else if (place < 0
+        || !field.mayReplace(old)
+        || !Objects.equals(own, scoredBy.get(field.name()))) {
       ObjectNode shown = JsonNodeFactory.instance.objectNode();
       FieldJson.write(old, shown);
       faults.add(

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
 import quillstone.api.query.AliasFilters;
+import quillstone.api.query.SavedQuery;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
@@ -38,6 +39,10 @@ public final class PutValidator {
   private final int countBeforeLate;
   private final FilterReach filters;
   private final SourceParser parser;
+
+  /** Null unless some field holds saved searches. */
+  private final @Nullable SourceParser savedQueries;
+
   private final @Nullable UnknownFields unknown;
   private final LoadingCache<ObjectNode, PutValidator> extensions = cacheOf(this::with);
   private final LoadingCache<Integer, SourceParser> earlierParsers;
@@ -61,6 +66,10 @@ public final class PutValidator {
     this.mapping = mapping;
     countBeforeLate = LateFields.of(mapping).countBefore(mapping);
     parser = new SourceParser(mapping);
+    savedQueries =
+        mapping.fields().stream().anyMatch(Mapping.Field::holdsQueries)
+            ? new SourceParser(mapping, Mapping.Field::holdsQueries)
+            : null;
     unknown =
         mapping.rules().heedsUnknown() || !mapping.rules().aliases().isEmpty()
             ? new UnknownFields(mapping)
@@ -98,7 +107,14 @@ public final class PutValidator {
 
   /** The write as it may be sent to this index. Throws unless its document fits. */
   public Write check(Write write) {
-    return write.action() == Action.PUT ? check(write, each -> each.validate(write.body())) : write;
+    if (write.action() != Action.PUT) {
+      return write;
+    }
+    Write checked = check(write, each -> each.validate(write.body()));
+    if (savedQueries != null && !awaitsFields(checked)) {
+      SavedQuery.requireUsable(mapping, savedQueries, write.body());
+    }
+    return checked;
   }
 
   /**

@@ -22,7 +22,7 @@ import quillstone.model.search.ProximityRule.Passage;
  */
 final class ConnectorReader {
   static final Pattern CONNECTOR =
-      pattern("(?<![^\\s()\"])([wW]?/|\\+|(?i:pre)/)([0-9]{1,4}+|[spSP])" + SearchBox.WORD_END);
+      pattern("(?<![^\\s()\"])([wW]?/|\\+|(?i:pre)/)([0-9]{1,6}+|[spSP])" + SearchBox.WORD_END);
 
   private static final Pattern TRUNCATION =
       pattern("(?<=[\\p{L}\\p{N}\\p{M}])[!*]" + TypedWord.AFTER_OPERATOR + "*+(?!\\S)");

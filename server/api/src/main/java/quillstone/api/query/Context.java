@@ -73,6 +73,13 @@ record Context(
     return fields(boostedLast, options);
   }
 
+  /** What a search box searches. A field that cannot hold a word is passed over. */
+  Fields boxFields() {
+    List<String> named = defaultFields();
+    return Fields.matching(
+        named.contains("*") ? this : allowingUnmapped(), named, /* lenient= */ true);
+  }
+
   /** The same, where a name that the mapping lacks is a field that no document has. */
   Context allowingUnmapped() {
     return new Context(mapping.allowingUnmapped(), expansion, text, dates, regexps, reading);

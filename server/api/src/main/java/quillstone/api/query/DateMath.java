@@ -24,6 +24,9 @@ import quillstone.model.schema.Mapping;
  *     a person means them. To OpenSearch each is only its first day.
  */
 public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean periods) {
+  /** In place of the time, for a query that is read only to see what it needs whenever it runs. */
+  static final long ANY_TIME = Long.MIN_VALUE;
+
   private static final Pattern PERIOD = Pattern.compile("\\d{4}(?:-\\d\\d)?");
   private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{1,8}");
   private static final Pattern STEP = Pattern.compile("(?:([+-])(\\d{0,9})|/)([yMwdhHms])");

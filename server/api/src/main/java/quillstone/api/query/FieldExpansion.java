@@ -60,7 +60,9 @@ public final class FieldExpansion {
     }
     var glob = new Glob(pattern);
     List<Field> own =
-        mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
+        mapping.fields().stream()
+            .filter(field -> !field.holdsQueries() && glob.matches(field.name()))
+            .toList();
     return mapping.rules().aliases().isEmpty()
         ? own
         : Stream.concat(own.stream(), aliasesFitting(glob).flatMap(it -> fitting(it).stream()))
@@ -94,6 +96,10 @@ public final class FieldExpansion {
 
   void nameIndex(Supplier<List<String>> names) {
     indexNames = names;
+  }
+
+  boolean hasReadPatterns() {
+    return patterns > 0;
   }
 
   MissingFields missing() {

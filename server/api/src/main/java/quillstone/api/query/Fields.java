@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
 
 /**
  * The fields that one clause searches, with their boosts. One that the mapping lacks is refused or,
@@ -114,6 +116,9 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
   private @Nullable Query attempt(Field field, Function<Field, ? extends @Nullable Query> build) {
     try {
       Query query = build.apply(field);
+      if (field.distinctTerms() && query != null && needsPositions(query)) {
+        ProximityRules.requirePositions(field);
+      }
       return field.equals(INDEX) && query != null
           ? IndexQueries.decided(query, expansion.indexNames())
           : query;
@@ -126,6 +131,21 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
           "query_shard_exception",
           "cannot query field [" + field.name() + "]: " + e.getMessage());
     }
+  }
+
+  private static boolean needsPositions(Query query) {
+    return switch (query) {
+      case Query.Bool bool ->
+          Stream.of(bool.must(), bool.should(), bool.filter(), bool.mustNot())
+              .flatMap(List::stream)
+              .anyMatch(Fields::needsPositions);
+      case Query.DisMax best -> best.clauses().stream().anyMatch(Fields::needsPositions);
+      case Query.Boost boost -> needsPositions(boost.query());
+      case Query.ConstantScore constant -> needsPositions(constant.query());
+      case Query.Draft(QueryDraft draft) ->
+          draft instanceof QueryDraft.OpenPhrase || draft instanceof QueryDraft.OpenProximity;
+      default -> query instanceof Query.Phrase || query instanceof Query.Proximity;
+    };
   }
 
   private static List<Field> expand(Context context, String pattern) {

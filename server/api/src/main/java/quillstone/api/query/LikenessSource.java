@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Query;
 
 /**
- * What {@link MoreLikeThis} must learn from the shards. Parsing cannot wait for them, so a source
- * notes what it is asked, and the query is parsed again once it knows.
+ * What {@link MoreLikeThis} and {@link Percolate} must learn from the shards. Parsing cannot wait
+ * for them, so a source notes what it is asked, and the query is parsed again once it knows.
  */
 public interface LikenessSource {
   /** For a query that is only checked. */
@@ -27,6 +27,11 @@ public interface LikenessSource {
 
   /** Null until the documents have been read, and then these terms counted. */
   default @Nullable Counts counts(Collection<Query.Term> terms) {
+    return null;
+  }
+
+  /** Finds the saved searches that match, or is null until those are known. */
+  default @Nullable Query matchesOf(Percolate clause) {
     return null;
   }
 

@@ -139,7 +139,10 @@ record MatchMode(
         .boosts()
         .forEach(
             (field, boost) -> {
-              Object key = field.type() == Mapping.Type.TEXT ? Analyzers.ofQueries(field) : field;
+              Object key =
+                  field.type() == Mapping.Type.TEXT && !field.distinctTerms()
+                      ? Analyzers.ofQueries(field)
+                      : field;
               groups.computeIfAbsent(key, _ -> new LinkedHashMap<>()).put(field, boost);
             });
     var clauses = new ArrayList<@Nullable Query>();

@@ -3,6 +3,7 @@ package quillstone.api.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.search.Query;
@@ -37,6 +38,19 @@ final class MissingFields {
       open.clear();
     }
     return query;
+  }
+
+  boolean isEmpty() {
+    return clauses.isEmpty();
+  }
+
+  /** A name whose clause has come to nothing, or null. */
+  @Nullable String anyThatEmpties() {
+    return clauses.stream()
+        .filter(clause -> QueryLimits.normalized(clause::query) instanceof Query.MatchNone)
+        .map(clause -> clause.names.getFirst())
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -76,6 +76,9 @@ final class ProximityRules {
     if (field.type() != Mapping.Type.TEXT) {
       throw new InvalidValueException("only a text field knows how near its words are");
     }
+    if (field.distinctTerms()) {
+      throw new InvalidValueException("its [index_options] is [docs], so it knows no phrases");
+    }
   }
 
   /** The rule for what {@link TextQueries} makes of a word, a prefix or a phrase. */

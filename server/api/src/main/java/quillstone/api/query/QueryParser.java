@@ -1,13 +1,18 @@
 package quillstone.api.query;
 
+import static java.util.Objects.requireNonNullElse;
 import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
@@ -27,6 +32,7 @@ public final class QueryParser {
   private final ValueClauses values;
   private final @Nullable LikenessSource likenesses;
   private final QueryLimits sideLimits = new QueryLimits();
+  private final ScoreParts parts = new ScoreParts();
 
   /** How many of the clauses around the one being read need not match in a hit. */
   private int optionalDepth;
@@ -48,6 +54,11 @@ public final class QueryParser {
 
   private @Nullable Rescoring rescoring;
   private boolean provisional;
+  private boolean percolates;
+
+  /** The clauses with a {@code _name}. Only a saved search may have any. */
+  private @Nullable Map<String, Query> named;
+
   private Mapping searched;
 
   /** Starts on a request for which {@code now} is this time. */
@@ -112,7 +123,15 @@ public final class QueryParser {
   }
 
   public Query parse(JsonNode query) {
-    return QueryLimits.normalized(() -> clause("query", query));
+    return QueryLimits.normalized(
+        () -> {
+          Query whole = clause("query", query);
+          Rescoring.Part scored = parts.of(whole);
+          if (scored != null) {
+            rescoring = requireNonNullElse(rescoring, Rescoring.NONE).of(scored);
+          }
+          return whole;
+        });
   }
 
   /** Those of the whole request, which share their limits. */
@@ -217,6 +236,31 @@ public final class QueryParser {
     return query == null ? NONE : query;
   }
 
+  public boolean percolates() {
+    return percolates;
+  }
+
+  private Query percolate(JsonNode node, Options body) {
+    if (likenesses == null) {
+      throw ApiException.badRequest("[percolate] is only for searches");
+    }
+    percolates = true;
+    Query query = likenesses.matchesOf(Percolate.parse(context.mapping(), node, body));
+    provisional |= query == null;
+    return query == null ? NONE : query;
+  }
+
+  /** Reads a saved search. It takes the names of clauses out of the tree. */
+  SavedQuery parseSaved(JsonNode query) {
+    named = new LinkedHashMap<>();
+    Query read = QueryLimits.normalized(() -> clause("query", query, Share.NOTHING));
+    return new SavedQuery(
+        read,
+        named,
+        context.expansion().hasReadPatterns() || !missing().isEmpty(),
+        missing().anyThatEmpties());
+  }
+
   private void refuseIfNoMatch(ApiException refusal) {
     if (optionalDepth > 0) {
       throw refusal;
@@ -224,19 +268,13 @@ public final class QueryParser {
     refusalIfNoMatch = refusal;
   }
 
-  /**
-   * The shards apply functions to a hit's whole score. As in OpenSearch, a boost is the query's.
-   */
   private Query functionScore(Options body) {
     body.refuseNull("query");
     Rescoring functions = new ScoreFunctions(context, this).parse(body);
-    if (functions != null) {
-      rescore(body, functions);
-    }
-    JsonNode query = body.node("query");
-    return query == null
-        ? ALL
-        : clause("query", query, functions == null ? Share.WHOLE : Share.PART);
+    JsonNode node = body.node("query");
+    Query query =
+        node == null ? ALL : clause("query", node, functions == null ? Share.WHOLE : Share.PART);
+    return functions == null ? query : rescored(query, functions);
   }
 
   private Query boosting(Options body) {
@@ -246,22 +284,21 @@ public final class QueryParser {
             parseUnscored("negative", body.requiredNode("negative")),
             body.real("negative_boost", 1, Queries.MAX_BOOST),
             null);
-    rescore(
-        body,
+    Query positive = clause("positive", body.requiredNode("positive"), Share.PART);
+    var functions =
         new Rescoring(
-            List.of(demotion), Rescoring.Mode.FIRST, Rescoring.Mode.MULTIPLY, Float.MAX_VALUE));
-    return clause("positive", body.requiredNode("positive"), Share.PART);
+            List.of(demotion), Rescoring.Mode.FIRST, Rescoring.Mode.MULTIPLY, Float.MAX_VALUE);
+    return parts.hasFunctions(positive)
+        ? parts.demoted(positive, functions)
+        : rescored(positive, functions);
   }
 
-  private void rescore(Options clause, Rescoring functions) {
-    if (share == Share.PART) {
-      throw ApiException.badRequest(
-          "[%s] must give a hit's whole score: put it around the other scored clauses"
-              .formatted(clause.name()));
-    }
+  /** Functions of a hit's whole score let the shards skip matches, which those of a part do not. */
+  private Query rescored(Query query, Rescoring functions) {
     if (share == Share.WHOLE) {
       rescoring = functions;
     }
+    return share == Share.PART ? parts.changed(query, functions) : query;
   }
 
   /** Reads a clause that gives this much of the score of the one around it. */
@@ -274,7 +311,25 @@ public final class QueryParser {
   }
 
   private Query clause(String place, JsonNode node) {
-    return ended(ofType(place, node));
+    Map<String, Query> names = named;
+    String name = names == null ? null : takeName(node);
+    Query query = ended(ofType(place, node));
+    if (names != null && name != null) {
+      Query own = QueryLimits.normalized(() -> query);
+      names.merge(name, own, (one, other) -> Queries.anyOf(List.of(one, other)));
+    }
+    return query;
+  }
+
+  /** It is among the clause's options, which may be under the name of its field. */
+  private static @Nullable String takeName(JsonNode clause) {
+    for (JsonNode body : clause) {
+      JsonNode options = body.size() == 1 && !body.has("_name") ? body.elements().next() : body;
+      if (options instanceof ObjectNode object && object.has("_name")) {
+        return object.remove("_name").asText();
+      }
+    }
+    return null;
   }
 
   private Query ofType(String place, JsonNode node) {
@@ -315,20 +370,17 @@ public final class QueryParser {
           finished(
               body,
               SearchBox.fromClause(context, searched, body, this::refuseIfNoMatch, this::ended));
-      case "bool" -> finished(body, bool(body));
-      case "dis_max" ->
-          finished(
-              body,
-              new Query.DisMax(
-                  clauses(body, "queries", Share.PART), body.real("tie_breaker", 0, 1)));
+      case "bool" -> scored(body, bool(body));
+      case "dis_max" -> scored(body, disMax(body));
       case "constant_score" ->
           finished(
               body,
               new Query.ConstantScore(
                   clause("filter", body.requiredNode("filter"), Share.NOTHING)));
-      case "function_score" -> finished(body, functionScore(body));
-      case "boosting" -> finished(body, boosting(body));
+      case "function_score" -> scored(body, functionScore(body));
+      case "boosting" -> scored(body, boosting(body));
       case "more_like_this" -> finished(body, moreLikeThis(body));
+      case "percolate" -> finished(body, percolate(node, body));
       case "match_all" -> finished(body, ALL);
       case "match_none" -> finished(body, NONE);
       default -> throw ApiException.malformed("unknown or unsupported query [" + type + "]");
@@ -349,6 +401,19 @@ public final class QueryParser {
     return Queries.boosted(query, boost);
   }
 
+  /** The same for a clause that may have functions in it. */
+  private Query scored(Options options, Query query) {
+    float boost = options.real("boost", 1, Queries.MAX_BOOST);
+    options.finish();
+    return parts.boosted(query, boost);
+  }
+
+  private Query disMax(Options body) {
+    var best =
+        new Query.DisMax(clauses(body, "queries", Share.PART), body.real("tie_breaker", 0, 1));
+    return parts.joined(best, best.clauses(), best.tieBreaker());
+  }
+
   private Query bool(Options body) {
     boolean oneScores = body.nodes("must").size() + body.nodes("should").size() == 1;
     List<Query> must = clauses(body, "must", oneScores ? Share.WHOLE : Share.PART);
@@ -364,7 +429,10 @@ public final class QueryParser {
       // whatever the minimum.
       return mustNot.isEmpty() ? ALL : new Query.Bool(must, should, List.of(ALL), mustNot, 0);
     }
-    return Queries.withMinimum(new Query.Bool(must, should, filter, mustNot, 0), minimum);
+    Query whole = Queries.withMinimum(new Query.Bool(must, should, filter, mustNot, 0), minimum);
+    return parts.isEmpty()
+        ? whole
+        : parts.joined(whole, Stream.concat(must.stream(), should.stream()).toList(), 1);
   }
 
   private List<Query> clauses(Options body, String key, Share each) {

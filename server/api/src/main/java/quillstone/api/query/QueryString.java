@@ -84,7 +84,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     this.typed = ofBox != null;
     this.chains = ofBox == null ? List.of() : ofBox;
     this.defaultFields =
-        context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
+        ofBox != null
+            ? context.boxFields()
+            : context.queryStringFields(
+                defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
     this.leadingWildcards = options.flag("allow_leading_wildcard", true);

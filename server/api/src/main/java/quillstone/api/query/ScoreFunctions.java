@@ -48,7 +48,10 @@ record ScoreFunctions(Context context, QueryParser queries) {
     }
     String scoreMode = body.choice("score_mode", "multiply", "sum", "avg", "first", "max", "min");
     String boostMode = body.choice("boost_mode", "multiply", "sum", "avg", "replace", "max", "min");
-    float maxBoost = body.real("max_boost", Float.MAX_VALUE, Integer.MAX_VALUE);
+    float maxBoost =
+        SignedOptions.real(body, "max_boost", Float.MAX_VALUE) >= Float.MAX_VALUE
+            ? Float.MAX_VALUE
+            : body.real("max_boost", 0, Integer.MAX_VALUE);
     // OpenSearch joins a lone function with nothing, so that no mean undoes its weight.
     boolean lone = functions.size() == 1 && functions.getFirst().filter() == null;
     return functions.isEmpty()

@@ -170,7 +170,7 @@ final class SearchBox {
             .put("type", box.namesField ? "best_fields" : "most_fields")
             .put("default_operator", "and")
             .put("words_in_any_field", true);
-    clause.putArray("fields").add("*");
+    context.defaultFields().forEach(clause.putArray("fields")::add);
     return orId(
         endClause.apply(
             QueryString.fromText(context, Options.of("search_box", clause), text, box.chains)),

@@ -138,6 +138,11 @@ final class ValueQueries {
           shortEnough(field, to.value),
           to.included);
     }
+    if (dates.nowMillis() == DateMath.ANY_TIME && field.type().isDate()) {
+      // It may match something, and something else than any other range.
+      return new Query.Range(
+          field.name(), (from + " " + to + dates.zone()).hashCode(), Long.MAX_VALUE);
+    }
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
     if (from.value != null) {

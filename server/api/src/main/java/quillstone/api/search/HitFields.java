@@ -127,16 +127,17 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
   /** It takes some 300 bytes for each field. Its filter is null if no source is shown. */
   record Writer(Map<String, Shown> formats, @Nullable SourceFilter filter, SourceParser parser) {
     /** Writes a hit's {@code _source}, if that is wanted, and its {@code fields}, if it has any. */
-    void write(JsonGenerator json, byte[] source) throws IOException {
+    void write(JsonGenerator json, byte[] source, HitNotes notes) throws IOException {
       if (filter != null) {
         Response.writeRawField(json, "_source", filter.apply(source));
       }
       var values = new Values();
       parser.parseStored(source, values);
-      if (values.byField.isEmpty()) {
+      if (values.byField.isEmpty() && !notes.hasFields()) {
         return;
       }
       json.writeObjectFieldStart("fields");
+      notes.writeFields(json);
       for (var entry : formats.entrySet()) {
         List<Value> found = values.byField.get(entry.getValue().field);
         if (found != null) {
@@ -175,6 +176,9 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
     public void text(Field field, String value) {
       byField.computeIfAbsent(field, _ -> new ArrayList<>()).add(new Value.Text(value));
     }
+
+    @Override
+    public void query(Field field, Mapping mapping, byte[] json) {}
 
     @Override
     public void number(Field field, long value) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
@@ -21,7 +22,8 @@ record HitWriter(
     Sorting sorting,
     FieldWriters fieldWriters,
     boolean showsVersions,
-    IntFunction<String> suffixes) {
+    IntFunction<String> suffixes,
+    Function<Hit, HitNotes> notes) {
   // Encoded once, since they are written for every hit.
   private static final SerializableString INDEX = new SerializedString("_index");
   private static final SerializableString ID = new SerializedString("_id");
@@ -66,8 +68,10 @@ record HitWriter(
     if (hit.routing() != null) {
       json.writeStringField("_routing", hit.routing());
     }
-    json.writeFieldName(SHARD);
-    json.writeString(Integer.toString(hit.shard()));
+    if (plan.request().showsShards()) {
+      json.writeFieldName(SHARD);
+      json.writeString(Integer.toString(hit.shard()));
+    }
     if (showsVersions) {
       json.writeFieldName(VERSION);
       json.writeNumber(hit.version());
@@ -78,11 +82,20 @@ record HitWriter(
     json.writeFieldName(SCORE);
     writeScore(json, hit.score());
     HitFields.Writer fields = fieldWriters.of(hit);
+    HitNotes own = notes.apply(hit);
     if (fields != null) {
-      fields.write(json, hit.source());
-    } else if (hit.source().length > 0) {
-      Response.writeRawField(json, "_source", hit.source());
+      fields.write(json, hit.source(), own);
+    } else {
+      if (hit.source().length > 0) {
+        Response.writeRawField(json, "_source", hit.source());
+      }
+      if (own.hasFields()) {
+        json.writeObjectFieldStart("fields");
+        own.writeFields(json);
+        json.writeEndObject();
+      }
     }
+    own.writeMatchedQueries(json);
     if (!hit.highlights().isEmpty()) {
       json.writeObjectFieldStart("highlight");
       for (var field : hit.highlights().entrySet()) {

@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,16 +16,19 @@ import quillstone.api.index.Index;
 import quillstone.api.index.IndexSelection;
 import quillstone.api.query.LikedDocument;
 import quillstone.api.query.LikenessSource;
+import quillstone.api.query.Percolate;
 import quillstone.http.ApiException;
 import quillstone.model.search.Query;
 
 /**
- * What the {@code more_like_this} clauses of one search ask of each index, and what {@link
- * LikenessRounds} has learned of that. Owned by one thread at a time.
+ * What the {@code more_like_this} and {@code percolate} clauses of one search ask of each index,
+ * and what {@link LikenessRounds} and {@link PercolationRounds} have learned of that. Owned by one
+ * thread at a time.
  */
 final class LikenessLookups {
   private static final int MAX_DOCUMENTS = 256;
   private static final int MAX_TERMS = 12_800;
+  private static final int MAX_PERCOLATIONS = 16;
 
   /** What is asked of one collection, through one filter. */
   static final class Lookup {
@@ -42,6 +46,7 @@ final class LikenessLookups {
   private final Function<IndexSelection, List<Index>> select;
   private final Map<IndexSelection, List<Index>> named = new LinkedHashMap<>();
   private final Map<List<?>, Lookup> lookups = new LinkedHashMap<>();
+  private final List<Percolation> percolations = new ArrayList<>(0);
   private boolean counted;
   private int documentCount;
   private long digest;
@@ -54,6 +59,11 @@ final class LikenessLookups {
   /** None, unless the search has such a clause. */
   Collection<Lookup> all() {
     return lookups.values();
+  }
+
+  /** One for each {@code percolate} clause in each index. */
+  List<Percolation> percolations() {
+    return percolations;
   }
 
   /** What each {@code _index} was taken to stand for. */
@@ -95,10 +105,37 @@ final class LikenessLookups {
       }
 
       @Override
+      public @Nullable Query matchesOf(Percolate clause) {
+        return percolationOf(searched, clause).matches();
+      }
+
+      @Override
       public void chose(Query clause) {
         digest += StringHelper.murmurhash3_x64_128(new BytesRef(searched.name() + clause))[0];
       }
     };
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Percolation percolationOf(Index index, Percolate clause) {
+    for (Percolation known : percolations) {
+      if (known.index.entry().id() == index.entry().id()) {
+        if (known.clause.node() == clause.node()) {
+          return known;
+        }
+        if (known.clause.name().equals(clause.name())) {
+          throw ApiException.badRequest("each [percolate] of a search needs a [name] of its own");
+        }
+      }
+    }
+    if (percolations.size() == MAX_PERCOLATIONS) {
+      throw ApiException.badRequest(
+          "a search may have at most "
+              + MAX_PERCOLATIONS
+              + " [percolate] clauses, counted once for each index");
+    }
+    percolations.add(new Percolation(index, clause));
+    return percolations.getLast();
   }
 
   private Lookup lookupOf(Index index) {
@@ -106,11 +143,13 @@ final class LikenessLookups {
         List.of(index.entry().id(), index.filter()), _ -> new Lookup(index));
   }
 
-  private Index single(String name) {
+  Index single(String name) {
     List<Index> chosen = named.computeIfAbsent(new IndexSelection(name, false, false), select);
     if (chosen.size() != 1) {
       throw ApiException.badRequest(
-          "the [_index] of a liked document must stand for one index, unlike [" + name + "]");
+          "the index of a liked or percolated document must stand for one index, unlike ["
+              + name
+              + "]");
     }
     return chosen.getFirst();
   }

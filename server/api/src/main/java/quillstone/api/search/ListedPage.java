@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,7 @@ import quillstone.model.search.Coverage;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
-import quillstone.model.search.Query;
 import quillstone.model.search.Search;
-import quillstone.model.search.Searches;
 
 /**
  * One page of a scroll's list: the next of its documents that are live, in the list's order.
@@ -32,7 +31,7 @@ import quillstone.model.search.Searches;
  * @param takesPartials whether to go on without the shards that are late
  */
 record ListedPage(
-    Searches index,
+    ListEntries entries,
     ScrollLists lists,
     Search search,
     boolean takesPartials,
@@ -72,7 +71,7 @@ record ListedPage(
    * @param gap the coverage of an earlier round of this page that was partial
    */
   private CompletableFuture<Filled> show(Taken taken, @Nullable Coverage gap, long lastTryNanos) {
-    return find(search, taken.ids)
+    return find(UnaryOperator.identity(), taken.ids)
         .thenComposeAsync(
             answer -> {
               if (!isUsable(answer, takesPartials)) {
@@ -103,7 +102,8 @@ record ListedPage(
     if (live.ids.size() == search.limit() || live.next.isAtEnd()) {
       return show(live, gap, lastTryNanos);
     }
-    Search textless = search.fetching(Fetch.NOTHING).sortedBy(List.of(search.sort().getLast()));
+    UnaryOperator<Search> textless =
+        own -> own.fetching(Fetch.NOTHING).sortedBy(List.of(own.sort().getLast()));
     return take(new Taken(List.of(), live.next), stride)
         .thenCompose(
             tried ->
@@ -136,15 +136,9 @@ record ListedPage(
     return taken.with(more, passed);
   }
 
-  /** Even with no ids it searches, which shows whether the names still stand for the index. */
-  private CompletableFuture<Answer> find(Search wanted, List<String> ids) {
-    Query listed = ids.isEmpty() ? new Query.MatchNone() : new Query.Ids(ids);
-    Query query = new Query.Bool(List.of(wanted.query()), List.of(), List.of(listed), List.of(), 0);
+  private CompletableFuture<Answer> find(UnaryOperator<Search> change, List<String> ids) {
     // A shard that is down takes all the time that it is given.
-    return index.search(
-        wanted.uncounted().matching(query).paged(null, Math.max(1, ids.size())),
-        false,
-        takesPartials ? halfway() : deadlineNanos);
+    return entries.find(search, change, ids, takesPartials ? halfway() : deadlineNanos);
   }
 
   static boolean isUsable(Answer answer, boolean takesPartials) {
@@ -152,8 +146,8 @@ record ListedPage(
         && (!found.coverage().partial() || (takesPartials && found.coverage().anyAnswered()));
   }
 
-  private static Map<String, Hit> byId(Answer.Found found) {
-    return found.ranked().hits().stream().collect(Collectors.toMap(Hit::id, hit -> hit));
+  private Map<String, Hit> byId(Answer.Found found) {
+    return found.ranked().hits().stream().collect(Collectors.toMap(entries::of, hit -> hit));
   }
 
   private long halfway() {

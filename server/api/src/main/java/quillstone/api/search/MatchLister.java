@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +40,7 @@ final class MatchLister {
   private final boolean takesPartials;
   private final Search byId;
   private final int slices;
-  private final SortedRuns runs;
+  private final Consumer<List<List<Value>>> runs;
   private final AtomicInteger nextSlice = new AtomicInteger();
   private final AtomicReference<Coverage> coverage;
 
@@ -55,7 +56,7 @@ final class MatchLister {
       boolean takesPartials,
       Search search,
       Answer.Found counted,
-      SortedRuns runs) {
+      Consumer<List<List<Value>>> runs) {
     this.index = index;
     this.takesPartials = takesPartials;
     this.runs = runs;
@@ -145,6 +146,6 @@ final class MatchLister {
         fresh.add(values);
       }
     }
-    runs.add(fresh);
+    runs.accept(fresh);
   }
 }

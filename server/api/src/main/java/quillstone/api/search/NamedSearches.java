@@ -145,8 +145,21 @@ record NamedSearches(
       LikenessLookups lookups,
       CompletableFuture<Void> others,
       BiFunction<SearchPlan, Answer.Found, Result> present) {
-    Request request = turns.request();
     SearchPlan first = parse.get();
+    return lookups.percolations().isEmpty()
+        ? runParsed(turns, first, parse, lookups, others, present)
+        : new PercolationRounds(turns, lookups, first.request().policy(), room)
+            .run(shown -> runParsed(turns, parse.get(), parse, lookups, others, shown), present);
+  }
+
+  private CompletableFuture<Result> runParsed(
+      ParsingTurns turns,
+      SearchPlan first,
+      Supplier<SearchPlan> parse,
+      LikenessLookups lookups,
+      CompletableFuture<Void> others,
+      BiFunction<SearchPlan, Answer.Found, Result> present) {
+    Request request = turns.request();
     if (lookups.all().isEmpty()) {
       return runPlan(request, first, others, found -> present.apply(first, found));
     }

@@ -78,9 +78,13 @@ final class ParsingTurns {
 
   /** Throws a 429 if a search with this timeout has no more time to be parsed. */
   void requireTime(Duration timeout) {
-    if (leftNanos(timeout) < 0) {
+    if (!hasTime(timeout)) {
       throw tooLate();
     }
+  }
+
+  boolean hasTime(Duration timeout) {
+    return leftNanos(timeout) >= 0;
   }
 
   /** Has a worker start the search. It gets a 429 as soon as that is too late. */

@@ -3,24 +3,29 @@ package quillstone.api.search;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
 import quillstone.http.Request;
 import quillstone.http.Sender;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
+import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
 
 /**
  * Runs one page of a scroll. The first lists the matches, and each later one goes on in that list.
@@ -55,6 +60,7 @@ final class ScrollRun implements Searches {
       new Answer.Overloaded("too many large scrolls are opening: open fewer at once");
 
   private final SearchPlan plan;
+  private final ListEntries entries;
   private final ScrollLists lists;
   private final Allowance room;
   private final LongSupplier nanos;
@@ -65,6 +71,7 @@ final class ScrollRun implements Searches {
 
   private ScrollRun(SearchPlan plan, ScrollLists lists, Allowance room, Request request) {
     this.plan = plan;
+    this.entries = new ListEntries(plan);
     this.lists = lists;
     this.room = room;
     this.nanos = request.clock()::nanos;
@@ -140,28 +147,33 @@ final class ScrollRun implements Searches {
     var counted =
         new Answer.Found(
             ranked.withHits(List.of()), first.coverage(), first.statistics(), first.cutTerms());
-    return list(ScoreCursor.scoredAs(search, first.statistics()), counted, dueNanos)
+    return list(
+            entries.hasPlaces() ? search : ScoreCursor.scoredAs(search, first.statistics()),
+            counted,
+            dueNanos)
         .whenComplete((_, _) -> room.release(bytes));
   }
 
   private CompletableFuture<Answer> list(Search search, Answer.Found counted, long dueNanos) {
-    var runs =
-        new SortedRuns(
-            MatchLister.orderOf(search), this::newSpool, SortedRuns.FAN_IN, time::endStepOrGiveUp);
+    var order = new ArrayList<>(MatchLister.orderOf(search));
+    if (entries.hasPlaces()) {
+      order.add(new SortKey(SortKey.ID, false));
+    }
+    var runs = new SortedRuns(order, this::newSpool, SortedRuns.FAN_IN, time::endStepOrGiveUp);
     long listedByNanos = afterThirds(2, dueNanos);
-    Function<Search, CompletableFuture<Answer>> rounds =
-        round -> {
-          long byNanos = listedByNanos + time.addedNanos();
-          return plan.searches()
-              .search(round, false, takesPartials() ? afterThirds(1, byNanos) : byNanos);
-        };
-    var lister = new MatchLister(rounds, takesPartials(), search, counted, runs);
-    return lister
-        .list()
+    return (entries.hasPlaces()
+            ? listFrom(0, new Coverage(0, ShardSet.EMPTY), runs, listedByNanos)
+            : listOne(roundsOf(plan.searches(), listedByNanos), search, counted, runs::add))
         .thenCompose(
-            failure -> {
+            listed -> {
+              Answer failure = listed.failure;
               if (failure == null) {
-                return keep(runs, search, dueNanos, counted, lister.coverage());
+                return keep(
+                    runs,
+                    search,
+                    dueNanos,
+                    counted,
+                    listed.coverage.sharedWith(counted.coverage()));
               }
               boolean large = counted.ranked().total() > LARGE_IDS;
               if (large && needsNoList()) {
@@ -171,6 +183,78 @@ final class ScrollRun implements Searches {
               return completedFuture(large && late ? NEEDS_TIME : failure);
             })
         .whenComplete((_, _) -> runs.close());
+  }
+
+  /** The shards whose matches are in the runs, unless the failure is the answer that ended that. */
+  private record Listed(Coverage coverage, @Nullable Answer failure) {}
+
+  private CompletableFuture<Listed> listOne(
+      Function<Search, CompletableFuture<Answer>> rounds,
+      Search search,
+      Answer.Found counted,
+      Consumer<List<List<Value>>> runs) {
+    var lister = new MatchLister(rounds, takesPartials(), search, counted, runs);
+    return lister.list().thenApply(failure -> new Listed(lister.coverage(), failure));
+  }
+
+  /** Lists the indices from this place on, each by its own count and statistics. */
+  private CompletableFuture<Listed> listFrom(
+      int place, Coverage before, SortedRuns runs, long byNanos) {
+    if (place == plan.indices().size()) {
+      return completedFuture(new Listed(before, null));
+    }
+    Search own = plan.request().parts().get(place).search();
+    var rounds = roundsOf(plan.indices().get(place).searches(), byNanos);
+    String start = entries.startOf(place);
+    Consumer<List<List<Value>>> named =
+        hits -> {
+          hits.forEach(
+              values ->
+                  values.add(new Value.Text(start + ((Value.Text) values.getLast()).value())));
+          runs.add(hits);
+        };
+    var count =
+        new Search(own.query(), 1, own.sort(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+    return rounds
+        .apply(count.within(own.slice()).refinedBy(own.refinement()))
+        .thenComposeAsync(
+            answer ->
+                answer instanceof Answer.Found counted
+                        && ListedPage.isUsable(answer, takesPartials())
+                    ? listOne(
+                        rounds, ScoreCursor.scoredAs(own, counted.statistics()), counted, named)
+                    : completedFuture(new Listed(before, answer)),
+            Indices.OFF_LOOP)
+        .thenCompose(
+            listed ->
+                listed.failure == null
+                    ? listFrom(place + 1, before.followedBy(listed.coverage), runs, byNanos)
+                    : completedFuture(new Listed(before, amongAll(listed.failure, place))));
+  }
+
+  /** The answer of the index at this place, with its missing shards numbered as in the others'. */
+  private Answer amongAll(Answer answer, int place) {
+    if (!(answer instanceof Answer.Found found)) {
+      return answer;
+    }
+    var all = new Coverage(0, ShardSet.EMPTY);
+    for (int i = 0; i < plan.indices().size(); i++) {
+      int shards = plan.indices().get(i).spec().shardCount();
+      all =
+          all.followedBy(
+              i == place
+                  ? found.coverage()
+                  : new Coverage(
+                      shards, takesPartials() ? ShardSet.EMPTY : ShardSet.range(0, shards)));
+    }
+    return new Answer.Found(Finding.Ranked.of(List.of()), all);
+  }
+
+  private Function<Search, CompletableFuture<Answer>> roundsOf(Searches index, long listedByNanos) {
+    return round -> {
+      long byNanos = listedByNanos + time.addedNanos();
+      return index.search(round, false, takesPartials() ? afterThirds(1, byNanos) : byNanos);
+    };
   }
 
   private Spool newSpool() {
@@ -244,7 +328,7 @@ final class ScrollRun implements Searches {
   }
 
   private CompletableFuture<Answer> page(Search search, ListPlace place, long deadlineNanos) {
-    return new ListedPage(plan.searches(), lists, search, takesPartials(), nanos, deadlineNanos)
+    return new ListedPage(entries, lists, search, takesPartials(), nanos, deadlineNanos)
         .from(place)
         .thenApply(
             filled -> {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.IndexSelection;
 import quillstone.api.index.Indices;
@@ -249,14 +251,22 @@ public final class SearchApi {
               .overriddenBy(named.isEmpty() ? null : String.join(",", named), header);
       var _ = header.node("request_cache");
       SearchPolicy policy = shared.overriddenBy(header);
+      var given = new HashMap<>(request.parameters().values());
+      // Here the older Java client is known by the first of these.
+      if (Stream.of("ccs_minimize_roundtrips", SearchParser.OF_HIGH_LEVEL_CLIENT)
+              .filter(key -> header.node(key) != null)
+              .count()
+          > 0) {
+        given.put(SearchParser.OF_HIGH_LEVEL_CLIENT, "true");
+      }
+      var url = new Parameters(given);
       header.finish();
       return run(
               turns,
               SearchParser.longestTimeout(request.parameters(), body, policy),
               selection,
               pitOf(body),
-              (parser, _) ->
-                  parser.sharing(regexps).search(request.parameters(), body, policy, null),
+              (parser, _) -> parser.sharing(regexps).search(url, body, policy, null),
               ended,
               finding -> hold(finding, heldBytes))
           .exceptionally(failure -> Result.failed(ApiException.of(failure)));

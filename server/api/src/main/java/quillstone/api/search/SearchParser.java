@@ -54,6 +54,12 @@ record SearchParser(
       "from size sort track_total_hits typed_keys version scroll stored_fields seq_no_primary_term "
           + SourceChoice.PARAMETERS;
 
+  /**
+   * OpenSearch's older Java client sends it with every search, and cannot read a hit's {@code
+   * _shard}. No release that promised that member took this parameter.
+   */
+  static final String OF_HIGH_LEVEL_CLIENT = "ignore_throttled";
+
   private static final String SEQ_NO = "seq_no_primary_term";
   private static final List<String> QUERY_PARAMETERS = List.of(QueryParser.PARAMETERS.split(" "));
 
@@ -170,11 +176,19 @@ record SearchParser(
     SearchPolicy policy =
         forPage(given.timedBy(body).timedBy(url), sorting, size, isWalk, aggregations.pages());
     body.finish();
+    if (parser.percolates()) {
+      if (grouping != null) {
+        throw ApiException.badRequest("[collapse] cannot go with [percolate]");
+      }
+      // The alerts that a partial answer lacks would never be sent.
+      policy = policy.narrowedTo(Partials.NONE);
+    }
     return new SearchRequest(
         search,
         from,
         showTotal,
         showsVersions,
+        url.text(OF_HIGH_LEVEL_CLIENT) == null,
         sorting,
         aggregations,
         policy,

@@ -16,6 +16,7 @@ import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Collapse;
 import quillstone.model.search.Gate;
+import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Searches;
@@ -26,12 +27,18 @@ import quillstone.model.search.SortKey;
  * them all, in order of name.
  *
  * @param searches runs the request's search on all of them
+ * @param notes gives what to add to each hit of the page
  */
-record SearchPlan(List<Index> indices, SearchRequest request, Searches searches) {
+record SearchPlan(
+    List<Index> indices, SearchRequest request, Searches searches, Function<Hit, HitNotes> notes) {
   /** Each takes a place in the coordinator's window, and a copy of the query. */
   private static final int MAX_INDICES = 200;
 
   private static final long MAX_QUERY_BYTES = 16 << 20;
+
+  SearchPlan(List<Index> indices, SearchRequest request, Searches searches) {
+    this(indices, request, searches, _ -> HitNotes.NONE);
+  }
 
   static SearchPlan of(
       List<Index> indices,
@@ -78,6 +85,7 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     Mapping all = unions.getFirst();
     SearchRequest whole = checked.getFirst();
     if (whole.search().after() != null
+        && whole.scroll() == null
         && whole.search().sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE))) {
       throw ApiException.badRequest(
           "[search_after] by [_score] needs a single index, whose scores it keeps steady");
@@ -141,7 +149,8 @@ record SearchPlan(List<Index> indices, SearchRequest request, Searches searches)
     return request.parts().isEmpty() ? request : request.parts().get(placeOf(shard));
   }
 
-  private int placeOf(int shard) {
+  /** That of the index which has a shard of the answer. */
+  int placeOf(int shard) {
     int place = 0;
     for (int left = shard;
         place < indices.size() - 1 && left >= indices.get(place).spec().shardCount();

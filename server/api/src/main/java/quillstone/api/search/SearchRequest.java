@@ -23,6 +23,7 @@ record SearchRequest(
     int from,
     boolean showTotal,
     boolean showsVersions,
+    boolean showsShards,
     Sorting sorting,
     SearchAggregations aggregations,
     SearchPolicy policy,
@@ -41,6 +42,7 @@ record SearchRequest(
     return new SearchRequest(
         search,
         0,
+        true,
         true,
         true,
         Sorting.NONE,
@@ -62,6 +64,7 @@ record SearchRequest(
         from,
         showTotal,
         showsVersions,
+        showsShards,
         sorting,
         aggregations,
         policy,

@@ -168,7 +168,8 @@ record SearchResult(
             request.sorting(),
             new FieldWriters(plan, SearchRequest::fields),
             request.showsVersions(),
-            suffixes)
+            suffixes,
+            plan.notes())
         .writeAll(json, best(), request.from(), groupWriter());
     json.writeEndObject();
     if (aggregations != null) {

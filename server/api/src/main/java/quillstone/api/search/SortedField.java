@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
 import quillstone.api.query.DateMath;
 import quillstone.model.schema.DateFormat;
@@ -30,6 +31,7 @@ record SortedField(
     boolean descending,
     boolean byLastValue,
     boolean missingFirst,
+    SortKey.@Nullable Blend blend,
     Mapping.Type ifUnmapped,
     boolean indexed) {
   /** OpenSearch's names for its cheapest order. Here that is by id, which no edit changes. */
@@ -45,7 +47,7 @@ record SortedField(
   static SortedField builtIn(String name, boolean descending) {
     Mapping.Type type = name.equals(SortKey.SCORE) ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD;
     return new SortedField(
-        Field.of(name, type), descending, false, false, Mapping.Type.KEYWORD, true);
+        Field.of(name, type), descending, false, false, null, Mapping.Type.KEYWORD, true);
   }
 
   String name() {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,11 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
       if (key.indexed()) {
         indexed.add(
             new SortKey(
-                key.indexedName(), key.descending(), key.byLastValue(), key.missingFirst()));
+                key.indexedName(),
+                key.descending(),
+                key.byLastValue(),
+                key.missingFirst(),
+                key.blend()));
       }
     }
     if ((indexed.isEmpty() && !keys.isEmpty())
@@ -217,7 +222,12 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
             : options.choice("order", "asc", "desc").equals("desc");
     boolean missingFirst = options.choice("missing", "_last", "_first").equals("_first");
     String usual = descending ? "max" : "min";
-    boolean byLastValue = !options.choice("mode", usual, descending ? "min" : "max").equals(usual);
+    String other = descending ? "min" : "max";
+    String mode = options.choice("mode", usual, other, "sum", "avg", "median");
+    SortKey.Blend blend =
+        mode.equals(usual) || mode.equals(other)
+            ? null
+            : SortKey.Blend.valueOf(mode.toUpperCase(Locale.ROOT));
     String unmappedType = options.text("unmapped_type");
     options.finish();
     Mapping.Field field = mapping.field(name);
@@ -229,6 +239,10 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
           "cannot sort by ["
               + name
               + "]: use a keyword, date or number field, _score, _id or _doc");
+    }
+    if (blend != null && field != null && field.type().isTextual()) {
+      throw ApiException.badRequest(
+          "the [mode] [%s] needs a date or number field, not [%s]".formatted(mode, name));
     }
     if (field == null && unmappedType == null) {
       UnmappedFields.requireIgnored(mapping, name);
@@ -249,8 +263,9 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
     return new SortedField(
         field == null ? Mapping.Field.of(name, type) : field,
         descending,
-        byLastValue,
+        mode.equals(other),
         missingFirst,
+        blend,
         type,
         field != null);
   }

@@ -64,7 +64,7 @@ record WalkApi(Indices indices, ScrollLists lists) {
     }
     var id =
         new PitId(WalkTarget.of(selection, chosen, request.caller()), System.currentTimeMillis());
-    int shards = chosen.getFirst().spec().shardCount();
+    int shards = chosen.stream().mapToInt(index -> index.spec().shardCount()).sum();
     return Response.json(
         200,
         json -> {

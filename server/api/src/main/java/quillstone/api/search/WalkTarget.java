@@ -1,9 +1,11 @@
 package quillstone.api.search;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -12,32 +14,42 @@ import quillstone.http.Caller;
 import quillstone.model.wire.Added;
 
 /**
- * The one index of a scroll or a point in time. Each page looks its names up again, with the
- * caller's key, and must find that very index.
+ * The indices of a scroll or a point in time. Each page looks its names up again, with the caller's
+ * key, and must find those very indices.
  */
 record WalkTarget(
-    String names, int id, @Added(1) boolean ignoreUnavailable, @Added(2) boolean skipsPatterns) {
+    String names,
+    int id,
+    @Added(1) boolean ignoreUnavailable,
+    @Added(2) boolean skipsPatterns,
+    @Added(3) List<Integer> otherIds) {
   /**
    * A walk through an alias ends when that moves, since deletes through it then go elsewhere. One
    * through a pattern outlasts the creation of other indices that fit.
    */
   static WalkTarget of(IndexSelection selection, List<Index> chosen, Caller caller) {
-    if (chosen.size() != 1) {
+    if (chosen.isEmpty()) {
       throw ApiException.badRequest(
-          "a scroll or a point in time needs a single index, not " + chosen.size());
+          "a scroll or a point in time needs an index, and the names stand for none");
     }
-    Index only = chosen.getFirst();
     boolean direct =
-        only.filter().isEmpty()
-            && selection.names().takes(only.name())
-            && IndexNames.permits(caller, only.name());
+        chosen.stream()
+            .allMatch(
+                it ->
+                    it.filter().isEmpty()
+                        && selection.names().takes(it.name())
+                        && IndexNames.permits(caller, it.name()));
+    List<Integer> ids = idsOf(chosen);
     return new WalkTarget(
-        direct ? only.name() : requireNonNullElse(selection.expression(), "*"),
-        only.entry().id(),
+        direct
+            ? chosen.stream().map(Index::name).collect(joining(","))
+            : requireNonNullElse(selection.expression(), "*"),
+        ids.getFirst(),
         !direct && selection.ignoreUnavailable(),
         !direct
             && selection.wildcards() != null
-            && !selection.wildcards().contains(IndexSelection.State.OPEN));
+            && !selection.wildcards().contains(IndexSelection.State.OPEN),
+        ids.subList(1, ids.size()));
   }
 
   IndexSelection selection() {
@@ -50,8 +62,12 @@ record WalkTarget(
   }
 
   void require(List<Index> chosen) {
-    if (chosen.size() != 1 || chosen.getFirst().entry().id() != id) {
+    if (!idsOf(chosen).equals(Stream.concat(Stream.of(id), otherIds.stream()).toList())) {
       throw IndexNames.replaced(names);
     }
+  }
+
+  private static List<Integer> idsOf(List<Index> chosen) {
+    return chosen.stream().map(index -> index.entry().id()).toList();
   }
 }

@@ -50,7 +50,7 @@ public final class StatusApi {
         Route.of("GET", "/_cluster/health /_cluster/health/{index}", Access.READ, api::health)
             .taking("wait_for_status wait_for_nodes wait_for_active_shards timeout local")
             .taking("wait_for_no_relocating_shards wait_for_no_initializing_shards")
-            .taking("cluster_manager_timeout master_timeout")
+            .taking("cluster_manager_timeout master_timeout level")
             .evenBeforeReady(),
         Route.of("GET", "/_cat/nodes", Access.READ, api::nodes)
             .taking(Table.PARAMETERS)
@@ -109,7 +109,7 @@ public final class StatusApi {
 
   private CompletableFuture<Response> health(Request request) {
     Parameters url = request.parameters();
-
+    var _ = url.choice("level", "cluster");
     var worst =
         Health.Colour.valueOf(
             url.choice("wait_for_status", "red", "yellow", "green").toUpperCase(Locale.ROOT));

@@ -55,7 +55,10 @@ class HitFieldsTest {
       json.writeStartObject();
       fields
           .writerFor(MAPPING)
-          .write(json, new SourceFilter(sent.includes(), sent.excludes()).apply(SOURCE));
+          .write(
+              json,
+              new SourceFilter(sent.includes(), sent.excludes()).apply(SOURCE),
+              HitNotes.NONE);
     }
 
     assertThat(out.toString(UTF_8).replace('"', '\'')).isEqualTo("{'fields':{" + shown + "}}");

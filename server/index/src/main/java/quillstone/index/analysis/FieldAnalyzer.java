@@ -31,7 +31,7 @@ final class FieldAnalyzer {
       }
       return;
     }
-    if (field.analysis().keepsPlainWords()) {
+    if (field.analysis().keepsPlainWords() && !field.distinctTerms()) {
       charge(value.length());
       AsciiWords.cut(value, field.analysis().folds(), tokens, this::addByLucene);
       charge(0);
@@ -61,8 +61,12 @@ final class FieldAnalyzer {
       var step = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {
-        tokens.skip(step.getPositionIncrement() - 1);
-        addToken(text.getBytesRef());
+        if (!field.distinctTerms()) {
+          tokens.skip(step.getPositionIncrement() - 1);
+          addToken(text.getBytesRef());
+        } else if (keywords.add(text.getBytesRef().utf8ToString())) {
+          addToken(text.getBytesRef());
+        }
       }
       stream.end();
       tokens.skip(step.getPositionIncrement());

@@ -145,7 +145,7 @@ public final class WriteBuffer {
     Mapping.Type type = mapping.fields().get(number).type();
     float known = number < similarLengths.length ? similarLengths[number] : 0;
     float length = known > 0 ? known : type == Mapping.Type.TEXT ? GUESSED_TEXT_LENGTH : 1;
-    var field = new FieldBuffer(type, new ImpactScale(mapping.b(), length), forLoad);
+    var field = new FieldBuffer(type, new ImpactScale(mapping.b(number), length), forLoad);
     for (int doc = 0; doc < size; doc++) {
       field.add(doc, null);
     }

@@ -54,7 +54,8 @@ final class FieldWriter {
     float average = type == Mapping.Type.TEXT ? (float) averageLength : 1;
     long pairedWords = type == Mapping.Type.TEXT && hasPairs ? PairWriter.wordsOf(lengths) : 0;
     carried = CarriedField.of(order, sources, average, pairedWords);
-    scale = carried == null ? new ImpactScale(mapping.b(), average) : carried.field.impactScale();
+    scale =
+        carried == null ? new ImpactScale(mapping.b(field), average) : carried.field.impactScale();
     maker = new EntryMaker(norms, scale);
     postings = new PostingsWriter(order.size(), out);
     positions = new PositionsWriter(out);

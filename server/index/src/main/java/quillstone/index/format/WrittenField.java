@@ -54,7 +54,7 @@ final class WrittenField implements FieldIndex {
     this.documents = documents;
     data = new FieldData(section, version, documents, new PositionExtents(directory));
     List<BytesRef> common = data.isOldest() ? OldestPairs.readWords(directory) : List.of();
-    scale = new ImpactScale(mapping.b(), Float.intBitsToFloat(directory.readVInt()));
+    scale = new ImpactScale(mapping.b(field), Float.intBitsToFloat(directory.readVInt()));
     norms = directory.readVLong();
     lengths = PackedArray.read(section, directory);
     terms = new TermDictionary(data, directory);

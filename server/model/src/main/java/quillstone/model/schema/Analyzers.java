@@ -66,7 +66,7 @@ public final class Analyzers {
   /** The shared analyzer of one value. It knows no gap, and must not be closed. */
   public static Analyzer of(Mapping.Analysis analysis) {
     return switch (analysis) {
-      case STANDARD -> STANDARD;
+      case STANDARD, QUERY -> STANDARD;
       case ENGLISH -> ENGLISH;
       case FOLDED -> FOLDED;
       case EARLIER_FOLDED -> EARLIER_FOLDED;

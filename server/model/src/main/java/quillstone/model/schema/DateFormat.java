@@ -112,7 +112,15 @@ public interface DateFormat {
         }
       }
       throw new InvalidValueException(
-          Numbers.quote(text) + " is not a date of any of the forms [" + name + "]");
+          Numbers.quote(text) + " is not a date of any of the forms [" + name + "]" + example());
+    }
+
+    private String example() {
+      try {
+        return ", such as " + print(Instant.parse("2024-03-01T09:30:00Z"), ZoneOffset.UTC);
+      } catch (InvalidValueException _) {
+        return "";
+      }
     }
 
     @Override

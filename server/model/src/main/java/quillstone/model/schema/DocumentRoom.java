@@ -91,6 +91,11 @@ public final class DocumentRoom {
     }
 
     @Override
+    public void query(Field field, Mapping mapping, byte[] json) {
+      count += json.length;
+    }
+
+    @Override
     public void number(Field field, long value) {}
   }
 

@@ -9,8 +9,8 @@ import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
- * How a mapping treats the fields that it lacks, and what it shows. None of this bears on how a
- * stored document is indexed.
+ * How a mapping treats the fields that it lacks, what it shows, and how it scores. None of this
+ * bears on a stored document's terms.
  *
  * @param objects by path, which is empty for the root: those that say what becomes of their unknown
  *     fields, and those that are declared with no field at all
@@ -20,6 +20,8 @@ import quillstone.model.wire.Tag;
  * @param hidden the paths of {@code _source.excludes}: stored, and left out of every answer
  * @param aliases further names of fields, each with the field's own
  * @param defaultFields what a clause that names no field searches, or empty for all
+ * @param similarities those that the settings define, by name
+ * @param scoredBy the name of the similarity of each field that has its own
  */
 public record FieldRules(
     Map<String, Dynamic> objects,
@@ -28,10 +30,15 @@ public record FieldRules(
     @Added(1) @Nullable LateFields late,
     @Added(2) List<String> hidden,
     @Added(3) Map<String, String> aliases,
-    @Added(4) List<String> defaultFields) {
+    @Added(4) List<String> defaultFields,
+    @Added(5) Map<String, Similarity> similarities,
+    @Added(6) Map<String, String> scoredBy) {
   /** Unknown fields are only stored. */
   public static final FieldRules NONE =
-      new FieldRules(Map.of(), "", false, null, List.of(), Map.of(), List.of());
+      new FieldRules(Map.of(), "", false, null, List.of(), Map.of(), List.of(), Map.of(), Map.of());
+
+  /** The parameters of BM25. */
+  public record Similarity(float k1, float b) {}
 
   /** What becomes of a document with an unknown field. */
   public enum Dynamic {
@@ -54,15 +61,40 @@ public record FieldRules(
     hidden = List.copyOf(hidden);
     aliases = Collections.unmodifiableMap(new TreeMap<>(aliases));
     defaultFields = List.copyOf(defaultFields);
+    similarities = Collections.unmodifiableMap(new TreeMap<>(similarities));
+    scoredBy = Collections.unmodifiableMap(new TreeMap<>(scoredBy));
   }
 
   public FieldRules with(@Nullable LateFields other) {
     return new FieldRules(
-        objects, options, ignoresMalformed, other, hidden, aliases, defaultFields);
+        objects,
+        options,
+        ignoresMalformed,
+        other,
+        hidden,
+        aliases,
+        defaultFields,
+        similarities,
+        scoredBy);
   }
 
   public FieldRules withAliases(Map<String, String> others) {
-    return new FieldRules(objects, options, ignoresMalformed, late, hidden, others, defaultFields);
+    return new FieldRules(
+        objects,
+        options,
+        ignoresMalformed,
+        late,
+        hidden,
+        others,
+        defaultFields,
+        similarities,
+        scoredBy);
+  }
+
+  /** Null if the field is scored as its index is. */
+  public @Nullable Similarity similarityOf(String field) {
+    String name = scoredBy.get(field);
+    return name == null ? null : similarities.get(name);
   }
 
   /** The rule for an unknown field of this path, which is never {@link Dynamic#INHERITED}. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -109,7 +110,10 @@ public record Mapping(
     CUSTOM,
     /** See {@link FoldingAnalyzer}. */
     @Tag(4)
-    FOLDED;
+    FOLDED,
+    /** A keyword whose value is a saved search, and whose terms are a {@link QueryIndexer}'s. */
+    @Tag(5)
+    QUERY;
 
     public boolean folds() {
       return this == FOLDED || this == EARLIER_FOLDED;
@@ -136,6 +140,7 @@ public record Mapping(
    * @param analyzer a text's, if its analysis is custom, or a keyword's normalizer
    * @param searchAnalyzer for queries, if that is another
    * @param quoteAnalyzer for phrases, if that is yet another
+   * @param distinctTerms whether a text has each of its terms once, and so knows no positions
    */
   public record Field(
       String name,
@@ -151,7 +156,8 @@ public record Mapping(
       @Added(6) String tuning,
       @Added(7) @Nullable AnalyzerSpec analyzer,
       @Added(8) @Nullable AnalyzerSpec searchAnalyzer,
-      @Added(9) @Nullable AnalyzerSpec quoteAnalyzer) {
+      @Added(9) @Nullable AnalyzerSpec quoteAnalyzer,
+      @Added(10) boolean distinctTerms) {
     private static final LoadingCache<String, DateFormat> FORMATS =
         Caffeine.newBuilder().executor(Runnable::run).maximumSize(1000).build(DateFormat::of);
 
@@ -174,7 +180,8 @@ public record Mapping(
           "",
           null,
           null,
-          null);
+          null,
+          false);
     }
 
     public Field(String name, String path, Type type, Analysis analysis) {
@@ -200,7 +207,8 @@ public record Mapping(
           tuning,
           analyzer,
           searchAnalyzer,
-          quoteAnalyzer);
+          quoteAnalyzer,
+          distinctTerms);
     }
 
     /** This text field with a custom analyzer. */
@@ -227,7 +235,13 @@ public record Mapping(
           tuning,
           own,
           ofQueries,
-          ofPhrases);
+          ofPhrases,
+          distinctTerms);
+    }
+
+    /** Whether it was declared with the type {@code percolator}. */
+    public boolean holdsQueries() {
+      return analysis == Analysis.QUERY;
     }
 
     /** Whether a filter may give it any number of terms at one position. */
@@ -251,7 +265,8 @@ public record Mapping(
           "",
           analyzer,
           null,
-          null);
+          null,
+          distinctTerms);
     }
 
     /** Whether they differ at most in what bears on searches alone. */
@@ -330,6 +345,27 @@ public record Mapping(
     return fieldRules == null ? FieldRules.NONE : fieldRules;
   }
 
+  /** BM25's k1 for the field with this number, which may be negative. */
+  public float k1(int field) {
+    FieldRules.Similarity own = similarityOf(field);
+    return own == null ? k1 : own.k1();
+  }
+
+  /** Likewise. */
+  public float b(int field) {
+    FieldRules.Similarity own = similarityOf(field);
+    return own == null ? b : own.b();
+  }
+
+  private FieldRules.@Nullable Similarity similarityOf(int field) {
+    return fieldRules == null
+            || fieldRules.scoredBy().isEmpty()
+            || field < 0
+            || field >= fields.size()
+        ? null
+        : fieldRules.similarityOf(fields.get(field).name());
+  }
+
   /** Whether a field may have this name. */
   public static boolean isFieldName(String name) {
     return FIELD_NAME.matcher(name).matches();
@@ -381,6 +417,8 @@ public record Mapping(
         && added.subList(0, count).equals(earlier.added)
         && k1 == earlier.k1
         && b == earlier.b
+        && IntStream.range(0, earlier.fields.size())
+            .allMatch(i -> Objects.equals(similarityOf(i), earlier.similarityOf(i)))
         && indexAlike(asOf(count).fields, earlier.fields)
         && indexAlike(asOf(count).unindexed, earlier.unindexed);
   }

@@ -12,6 +12,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -46,6 +47,11 @@ public final class SourceParser {
 
     /** One value of any other field, in the form that the mapping indexes. */
     void number(Field field, long value);
+
+    /** The JSON of a saved search. */
+    default void query(Field field, Mapping mapping, byte[] json) {
+      QueryIndexer.Provided.INSTANCE.termsOf(mapping, json).forEach(term -> text(field, term));
+    }
 
     /** So many fields are about to look at one value, whether or not they will index it. */
     default void offered(int fields) {}
@@ -110,7 +116,7 @@ public final class SourceParser {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidValueException("a document must be a JSON object");
       }
-      new Walk(json, sink, stored).object("");
+      new Walk(source, json, sink, stored).object("");
       if (json.nextToken() != null) {
         throw new InvalidValueException("more JSON follows the end of the document");
       }
@@ -122,12 +128,14 @@ public final class SourceParser {
   }
 
   private final class Walk {
+    private final byte[] source;
     private final JsonParser json;
     private final Sink sink;
     private final boolean lenient;
     private int values;
 
-    Walk(JsonParser json, Sink sink, boolean lenient) {
+    Walk(byte[] source, JsonParser json, Sink sink, boolean lenient) {
+      this.source = source;
       this.lenient = lenient;
       this.json = json;
       this.sink = sink;
@@ -159,6 +167,8 @@ public final class SourceParser {
       if (token == JsonToken.START_OBJECT) {
         if (fields.isEmpty()) {
           object(path + ".");
+        } else if (fields.getFirst().holdsQueries()) {
+          query(fields.getFirst());
         } else if (lenient || fields.stream().allMatch(Field::ignoreMalformed)) {
           json.skipChildren();
         } else {
@@ -181,13 +191,22 @@ public final class SourceParser {
       }
     }
 
+    private void query(Field field) throws IOException {
+      int start = (int) json.currentTokenLocation().getByteOffset();
+      json.skipChildren();
+      int end = (int) json.currentTokenLocation().getByteOffset() + 1;
+      sink.query(field, mapping, Arrays.copyOfRange(source, start, end));
+    }
+
     private void scalar(Field field, String text) {
       boolean indexed = mapping.unindexed().isEmpty() || mapping.numberOf(field.name()) >= 0;
       if (indexed && ++values > MAX_VALUES) {
         throw new InvalidValueException("a document may index at most " + MAX_VALUES + " values");
       }
       try {
-        if (!field.type().isTextual()) {
+        if (field.holdsQueries()) {
+          throw new InvalidValueException("it takes a query");
+        } else if (!field.type().isTextual()) {
           addNumber(field, text, indexed);
         } else if (indexed && field.type() == Mapping.Type.TEXT) {
           sink.text(field, text);

@@ -50,6 +50,10 @@ public record Hit(
         other, id, version, score, sortValues, source, highlights, stamp, revision, routing);
   }
 
+  public Hit withHighlights(Map<String, List<String>> others) {
+    return new Hit(shard, id, version, score, sortValues, source, others, stamp, revision, routing);
+  }
+
   public boolean awaitsText() {
     return stamp != null;
   }

@@ -1,18 +1,78 @@
 package quillstone.model.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
  * Changes each match's score by functions of its document. Their values are joined into one
  * <em>boost</em>, and that with the query's score. A final score never falls as the query's or any
  * function's value rises, which is what lets a search skip matches.
+ *
+ * @param scored stands in for the query's score, if functions change that of some of its clauses
  */
 public record Rescoring(
-    List<ScoreFunction> functions, Mode scoreMode, Mode boostMode, float maxBoost) {
+    List<ScoreFunction> functions,
+    Mode scoreMode,
+    Mode boostMode,
+    float maxBoost,
+    @Added(1) @Nullable Part scored) {
+  /** It changes no score. */
+  public static final Rescoring NONE =
+      new Rescoring(List.of(), Mode.FIRST, Mode.MULTIPLY, Float.MAX_VALUE);
+
+  public Rescoring(List<ScoreFunction> functions, Mode scoreMode, Mode boostMode, float maxBoost) {
+    this(functions, scoreMode, boostMode, maxBoost, null);
+  }
+
+  /** A clause's share of a score. Where its query does not match, it has none. */
+  public sealed interface Part {
+    Query query();
+
+    /** The query's own score. */
+    @Tag(1)
+    record Plain(Query query) implements Part {}
+
+    /** The best of these, plus the others times the tie breaker, which is 1 for a sum. */
+    @Tag(2)
+    record Joined(Query query, List<Part> parts, float tieBreaker) implements Part {}
+
+    /** What the functions make of their {@link Rescoring#scored} part. */
+    @Tag(3)
+    record Changed(Rescoring functions) implements Part {
+      public Part inner() {
+        return requireNonNull(functions.scored);
+      }
+
+      @Override
+      public Query query() {
+        return inner().query();
+      }
+    }
+
+    default Part withQueries(UnaryOperator<Query> change) {
+      return switch (this) {
+        case Plain(Query query) -> new Plain(change.apply(query));
+        case Joined(Query query, List<Part> parts, float tieBreaker) ->
+            new Joined(
+                change.apply(query),
+                parts.stream().map(part -> part.withQueries(change)).toList(),
+                tieBreaker);
+        case Changed(Rescoring functions) -> new Changed(functions.withQueries(change));
+      };
+    }
+  }
+
+  /** The same functions of this part's score. */
+  public Rescoring of(Part other) {
+    return new Rescoring(functions, scoreMode, boostMode, maxBoost, other);
+  }
+
   /**
    * A weight, times a curve if there is one.
    *
@@ -98,6 +158,11 @@ public record Rescoring(
             each.filter == null
                 ? each
                 : new ScoreFunction(change.apply(each.filter), each.weight, each.curve));
-    return new Rescoring(changed, scoreMode, boostMode, maxBoost);
+    return new Rescoring(
+        changed,
+        scoreMode,
+        boostMode,
+        maxBoost,
+        scored == null ? null : scored.withQueries(change));
   }
 }

@@ -73,7 +73,13 @@ public record ByQueryApi(
     Parameters url = request.parameters();
     Options body = Options.parse(verb + " by query", request.body());
     JobOptions options = JobOptions.read(url, body);
-    int batchSize = JobOptions.batchSize(url, "scroll_size");
+    // OpenSearch's older Java client gives it in the body. Anyone else may mean [max_docs] there.
+    boolean inBody = url.text("ignore_throttled") != null && url.text("scroll_size") == null;
+    int batchSize =
+        inBody ? JobOptions.batchSize(body, "size") : JobOptions.batchSize(url, "scroll_size");
+    if (inBody) {
+      var _ = body.choice("_source", "false");
+    }
     BiFunction<String, byte[], Write> write = writesOf(action, body, request.caller());
     IndexSelection selection = IndexSelection.of(url);
     Caller caller = request.caller();

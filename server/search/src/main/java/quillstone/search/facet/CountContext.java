@@ -1,6 +1,8 @@
 package quillstone.search.facet;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
 import quillstone.index.segment.FieldIndex;
@@ -21,6 +23,11 @@ final class CountContext {
   final SearchAccount account;
   private long resultBytes;
 
+  /** By field, those of the segment at hand. */
+  private final Map<Integer, TermColumn> texts = new HashMap<>();
+
+  private @Nullable Segment ofTexts;
+
   CountContext(WindowFilter.Factory search, BucketTables tables) {
     mapping = search.collection().mapping();
     views = search.views();
@@ -29,10 +36,19 @@ final class CountContext {
   }
 
   /** Null if the segment lacks the field. */
+  @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
   @Nullable Column columnOf(Segment segment, String name) {
     int number = mapping.numberOf(name);
     FieldIndex field = number < 0 ? null : segment.field(number);
-    return field == null ? null : field.column();
+    if (field == null || mapping.fields().get(number).type() != Mapping.Type.TEXT) {
+      return field == null ? null : field.column();
+    }
+    if (segment != ofTexts) {
+      texts.values().forEach(column -> account.refund(column.heapBytes));
+      texts.clear();
+      ofTexts = segment;
+    }
+    return texts.computeIfAbsent(number, _ -> new TermColumn(field, segment.size(), account));
   }
 
   boolean isNumeric(String name) {

@@ -38,7 +38,7 @@ final class FacetCounter {
         i ->
             SlotTally.isFor(facets.get(i))
                 ? new SlotTally(facets.get(i), context)
-                : new FacetTally(context.mapping, facets.get(i), context.tables));
+                : new FacetTally(facets.get(i), context));
     counters = new SegmentCounter[facets.size()];
   }
 

@@ -6,10 +6,8 @@ import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Column;
-import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Segment;
 import quillstone.index.segment.SegmentView;
-import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 
@@ -18,9 +16,8 @@ final class FacetTally implements Tally {
   private static final int SMALL_SHARE = 4;
 
   private final Facet facet;
-  private final int fieldNumber;
+  private final CountContext context;
   private final boolean numeric;
-  private final BucketTables cache;
   private @Nullable FacetTables tables;
   private int[] byCode = new int[0];
   private FacetCounts total = FacetCounts.EMPTY;
@@ -28,25 +25,23 @@ final class FacetTally implements Tally {
   /** The counts of small segments, which meet a much larger total only once, at the end. */
   private FacetCounts small = FacetCounts.EMPTY;
 
-  FacetTally(Mapping mapping, Facet facet, BucketTables cache) {
+  FacetTally(Facet facet, CountContext context) {
     this.facet = facet;
-    this.cache = cache;
-    fieldNumber = mapping.numberOf(facet.field());
-    numeric = fieldNumber >= 0 && !mapping.fields().get(fieldNumber).type().isTextual();
+    this.context = context;
+    numeric = context.isNumeric(facet.field());
   }
 
   @Override
   public @Nullable SegmentCounter counterOf(
       Segment segment, List<SegmentView> views, LongConsumer reserve, LongConsumer grow) {
-    FieldIndex field = fieldNumber < 0 ? null : segment.field(fieldNumber);
-    if (field == null) {
+    Column column = context.columnOf(segment, facet.field());
+    if (column == null) {
       return null;
     }
-    Column column = field.column();
     if (!column.isOrdered()) {
       return new HashCounter(facet, column, numeric, this::addByCode, reserve);
     }
-    tables = tables == null ? cache.of(facet, numeric) : tables;
+    tables = tables == null ? context.tables.of(facet, numeric) : tables;
     BucketTable table = tables.tableOf(segment, column, views);
     if (table == null) {
       return new OrdinalCounter(facet, column, numeric, reserve, grow);

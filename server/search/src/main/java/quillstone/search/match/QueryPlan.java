@@ -349,7 +349,8 @@ public final class QueryPlan {
 
   private Bm25.Weight weight(Field field, float weight) {
     Mapping mapping = collection.mapping();
-    return new Bm25.Weight(weight, mapping.k1(), mapping.b(), field.averageLength);
+    return new Bm25.Weight(
+        weight, mapping.k1(field.number), mapping.b(field.number), field.averageLength);
   }
 
   private Field field(String name) {

@@ -207,6 +207,7 @@ final class TableLeaves implements ProgramScorer.Leaves {
         : Bm25Formula.score(
             program.weight[node],
             frequency,
-            Bm25Formula.saturation(mapping.k1(), mapping.b(), average, norm));
+            Bm25Formula.saturation(
+                mapping.k1(program.field[node]), mapping.b(program.field[node]), average, norm));
   }
 }

@@ -33,7 +33,8 @@ public final class WordField extends TableField {
     this.averageLength = averageLength;
     isText = isText(mapping, number);
     for (int norm = 0; norm < saturations.length; norm++) {
-      saturations[norm] = Bm25Formula.saturation(mapping.k1(), mapping.b(), averageLength, norm);
+      saturations[norm] =
+          Bm25Formula.saturation(mapping.k1(number), mapping.b(number), averageLength, norm);
     }
   }
 

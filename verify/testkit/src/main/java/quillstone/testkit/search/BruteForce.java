@@ -262,7 +262,7 @@ public final class BruteForce {
         .toList();
   }
 
-  private static Hit hit(Search search, ParsedDocument document, float score) {
+  private Hit hit(Search search, ParsedDocument document, float score) {
     Change change = document.change();
     Fetch fetch = search.fetch();
     boolean scored =
@@ -287,7 +287,15 @@ public final class BruteForce {
         change.version().routing());
   }
 
-  private static Value sortValue(SortKey key, ParsedDocument document, float score) {
+  private Value sortValue(SortKey key, ParsedDocument document, float score) {
+    SortKey.Blend blend = key.blend();
+    List<Value> values = document.field(key.field()).values;
+    if (blend != null && !values.isEmpty()) {
+      long[] numbers =
+          values.stream().mapToLong(it -> ((Value.Numeric) it).value()).sorted().toArray();
+      return new Value.Numeric(
+          blend.of(requireNonNull(mapping.field(key.field())).type(), numbers));
+    }
     return switch (key.field()) {
       case SortKey.SCORE -> new Value.Score(score);
       case SortKey.ID -> new Value.Text(document.id());

@@ -33,7 +33,7 @@ import quillstone.model.search.Value;
 record Buckets(BiPredicate<Query, ParsedDocument> matches) {
   FacetCounts count(Facet facet, List<ParsedDocument> documents) {
     List<Value> values =
-        documents.stream().flatMap(each -> counted(each.field(facet.field()).values)).toList();
+        documents.stream().flatMap(each -> counted(each.field(facet.field()).keys())).toList();
     return switch (facet) {
       case Facet.Total _ -> FacetCounts.whole(documents.size());
       case Facet.Summary(_, Mapping.Type type) ->
@@ -91,7 +91,7 @@ record Buckets(BiPredicate<Query, ParsedDocument> matches) {
       List<Value> keys = keysOf(present, document);
       return keys.isEmpty() ? List.of(key) : keys;
     }
-    return document.field(facet.field()).values.stream()
+    return document.field(facet.field()).keys().stream()
         .map(
             value ->
                 value instanceof Value.Numeric(long number)

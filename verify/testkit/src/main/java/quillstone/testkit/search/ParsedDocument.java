@@ -35,6 +35,11 @@ record ParsedDocument(Change change, Map<String, Content> fields) {
       return positions.getOrDefault(term, List.of());
     }
 
+    /** What buckets are made of, which for a text is its terms. */
+    List<Value> keys() {
+      return lastPosition < 0 ? values : terms().stream().<Value>map(Value.Text::new).toList();
+    }
+
     /** How many terms it has. A keyword counts once however often it is given. */
     int length() {
       return length;
@@ -53,8 +58,10 @@ record ParsedDocument(Change change, Map<String, Content> fields) {
         stream.reset();
         while (stream.incrementToken()) {
           lastPosition += step.getPositionIncrement();
-          positions.computeIfAbsent(term.toString(), _ -> new ArrayList<>()).add(lastPosition);
-          length++;
+          if (!field.distinctTerms() || !positions.containsKey(term.toString())) {
+            positions.computeIfAbsent(term.toString(), _ -> new ArrayList<>()).add(lastPosition);
+            length++;
+          }
         }
         stream.end();
         // Stop words at the end of a value still take up their positions.

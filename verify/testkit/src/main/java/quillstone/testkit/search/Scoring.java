@@ -73,8 +73,23 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
     return rescoring == null
         ? score
         : rescoring.score(
-            score,
+            rescoring.scored() == null ? score : scoreOf(rescoring.scored()),
             rescoring.boost(rescoring.functions().stream().mapToDouble(this::valueOf).toArray()));
+  }
+
+  private float scoreOf(Rescoring.Part part) {
+    if (!matches(part.query())) {
+      return 0;
+    }
+    return switch (part) {
+      case Rescoring.Part.Plain(Query query) -> (float) score(query, 1).orElseThrow();
+      case Rescoring.Part.Changed(Rescoring functions) -> rescored(functions, 0);
+      case Rescoring.Part.Joined(_, List<Rescoring.Part> parts, float tieBreaker) -> {
+        double[] scores = parts.stream().mapToDouble(this::scoreOf).sorted().toArray();
+        double others = DoubleStream.of(scores).limit(scores.length - 1).sum();
+        yield (float) Math.min(Float.MAX_VALUE, scores[scores.length - 1] + others * tieBreaker);
+      }
+    };
   }
 
   private double valueOf(Rescoring.ScoreFunction function) {
@@ -127,9 +142,10 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
         field.type() == Mapping.Type.TEXT
             ? SmallFloat.byte4ToInt(SmallFloat.intToByte4(document.field(name).length()))
             : 1;
-    float b = mapping.b();
+    int number = mapping.numberOf(name);
+    float b = mapping.b(number);
     float inverseNorm =
-        1 / (mapping.k1() * ((1 - b) + b * length / statistics.averageLength(name)));
+        1 / (mapping.k1(number) * ((1 - b) + b * length / statistics.averageLength(name)));
     return OptionalDouble.of(weight - weight / (1 + frequency * inverseNorm));
   }
 

@@ -1,0 +1,17 @@
+# Percolation
+
+**Problem.** Archives tell readers when a new document matches a search that they saved. The target was one document against 100,000 saved searches in under 50 ms, with no change to ranking or the store.
+
+| where the searches' terms are worked out | against it |
+| --- | --- |
+| In a table that each coordinator keeps | To be fresh it must ask what has changed, and it holds text that may have been taken down. |
+| By the coordinator at the put, in a hidden part of the source | Updates, reindexes, backups and swaps would all meet a source that the client did not write. |
+| **Chosen:** by each replica, as the terms of a keyword | The data node needs the API's parser, which it finds as the service `QueryIndexer`. |
+
+**How.** `RequiredTerms` reduces a query to three groups of words and one of neighbouring pairs, of each of which a match must have one. The document's own keys then make an ordinary search for the candidates. The coordinator runs each on a write buffer that holds only the document, with the shards' own matchers, so every query form means the same here as in a search. The search proper names the matches by id and by a digest of their JSON, and a last round asks whether any has been edited since. So takedowns, filters, sorts, pages and coverage need no code of their own.
+
+**A mapping can change how a query is read.** Each search is indexed with a digest of the analyzers and default fields, and is always a candidate under another. The first design counted any added field as a change, so one new field of a reader's settings would have made all 100,000 candidates. A new field matters only if the document has a value in it, and only to a search of a pattern or of all fields.
+
+**Wrong guesses.** That a clause which matches nothing could be taken to need nothing: a lenient search of all fields has one for each date and number, so every such search was a candidate. And a range with `now` that is empty at the put would have dropped out of its query, so dates are read as opaque there.
+
+**Left out.** A match scores 1, and not as its search would. No parsed search is cached, since that would outlive a takedown. OpenSearch's percolator is not on Maven Central, so the answers were compared only with searches of an index of the same documents (`PercolationTest`).

@@ -1,0 +1,84 @@
+package quillstone.api.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.analysis.InvalidValueException;
+import quillstone.analysis.Rescans;
+import quillstone.api.input.JsonTrees;
+import quillstone.api.mapping.UnmappedFields;
+import quillstone.http.ApiException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceParser;
+import quillstone.model.search.Query;
+
+/**
+ * The query in a field of type {@code percolator}, as some mapping reads it.
+ *
+ * @param named its clauses that have a {@code _name}
+ * @param takesNewFields whether a field that is added later could be among those that it searches
+ * @param lacking a field that is not mapped, and without which one of its clauses matches nothing
+ */
+public record SavedQuery(
+    Query query, Map<String, Query> named, boolean takesNewFields, @Nullable String lacking) {
+  /** Every replica reads it when it is put, and a coordinator whenever it may match. */
+  private static final int MAX_BYTES = 256 << 10;
+
+  /** Throws an {@link ApiException} unless the mapping can run it. */
+  public static SavedQuery parse(Mapping mapping, byte[] json, long nowMillis) {
+    if (json.length > MAX_BYTES) {
+      throw ApiException.badRequest("a saved search may have at most " + MAX_BYTES + " bytes");
+    }
+    try {
+      JsonNode tree = JsonTrees.read(json);
+      return Rescans.charged(() -> new QueryParser(mapping, nowMillis).parseSaved(tree));
+    } catch (IOException | NumberFormatException | InvalidValueException e) {
+      throw ApiException.badRequest("the saved search cannot be read: " + e.getMessage());
+    }
+  }
+
+  /** Gives the JSON of each saved search that the parser finds in a stored source. */
+  public static void forEachIn(
+      SourceParser parser, byte[] source, BiConsumer<Mapping.Field, byte[]> action) {
+    parser.parseStored(
+        source,
+        new SourceParser.Sink() {
+          @Override
+          public void query(Mapping.Field field, Mapping mapping, byte[] json) {
+            action.accept(field, json);
+          }
+
+          @Override
+          public void text(Mapping.Field field, String value) {}
+
+          @Override
+          public void number(Mapping.Field field, long value) {}
+        });
+  }
+
+  /**
+   * Throws unless each saved search of a valid source could match, so that none fails in silence.
+   */
+  public static void requireUsable(Mapping mapping, SourceParser parser, byte[] source) {
+    var seen = new HashSet<String>();
+    forEachIn(
+        parser,
+        source,
+        (field, json) -> {
+          if (!seen.add(field.name())) {
+            throw ApiException.badRequest("[" + field.name() + "] takes only one query");
+          }
+          String lacking = parse(mapping, json, System.currentTimeMillis()).lacking;
+          if (lacking != null) {
+            throw new ApiException(
+                400,
+                UnmappedFields.IN_SEARCH,
+                "the saved search names [%s], which the index lacks: map that field first"
+                    .formatted(lacking));
+          }
+        });
+  }
+}

@@ -1,0 +1,205 @@
+package quillstone.api.search;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalysisDeadline;
+import quillstone.analysis.InvalidValueException;
+import quillstone.analysis.Rescans;
+import quillstone.api.index.Index;
+import quillstone.api.input.JsonTrees;
+import quillstone.api.query.Percolate;
+import quillstone.api.query.SavedQuery;
+import quillstone.api.query.SavedQueryTerms;
+import quillstone.http.ApiException;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceParser;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Query;
+import quillstone.search.HeldDocuments;
+import quillstone.search.account.SearchAccount;
+
+/**
+ * One {@code percolate} clause on one index: its documents, and the saved searches that have been
+ * found to match them. Owned by one thread at a time.
+ */
+final class Percolation {
+  private static final String SLOT = "_percolator_document_slot";
+
+  private static final int ENTRY_BYTES = 256;
+
+  /** It keeps the JSON and not the query, which may be a hundred times as large. */
+  private record Match(byte[] json, BitSet slots) {}
+
+  final Index index;
+  final Percolate clause;
+
+  /** The shards whose saved searches have all been tried. */
+  Coverage coverage;
+
+  private final Mapping mapping;
+  private final SourceParser saved;
+  private final long nowMillis = System.currentTimeMillis();
+  private final List<byte[]> sources = new ArrayList<>();
+
+  /** By digest, since many readers save the same search. */
+  private final Map<String, Match> tried = new HashMap<>();
+
+  private final Map<String, Match> matchesById = new LinkedHashMap<>();
+  private @Nullable HeldDocuments documents;
+  private boolean finished;
+
+  Percolation(Index index, Percolate clause) {
+    this.index = index;
+    this.clause = clause;
+    mapping = index.spec().mapping().allowingUnmapped();
+    saved = new SourceParser(mapping, clause.field()::equals);
+    int shards = index.spec().shardCount();
+    coverage = new Coverage(shards, ShardSet.range(0, shards));
+    clause.documents().forEach(document -> sources.add(JsonTrees.bytesOf(document)));
+  }
+
+  void addStored(byte[] source) {
+    sources.add(source);
+  }
+
+  /** Analyzes the documents, and gives what finds the saved searches that are to be tried. */
+  Query candidates(SearchAccount account) {
+    try {
+      documents =
+          AnalysisDeadline.within(
+              account::poll,
+              () -> Rescans.charged(() -> new HeldDocuments(mapping, sources, account)));
+    } catch (InvalidValueException e) {
+      throw new ApiException(
+          400, "mapper_parsing_exception", "the document of [percolate]: " + e.getMessage());
+    }
+    return shown(SavedQueryTerms.candidates(mapping, clause.field().name(), documents.analyzed()));
+  }
+
+  /** Runs a candidate on the documents. What it keeps is charged to the first account. */
+  void attempt(Hit candidate, SearchAccount kept, SearchAccount work) {
+    SavedQuery.forEachIn(
+        saved,
+        candidate.source(),
+        (_, json) -> {
+          Match match =
+              tried.computeIfAbsent(
+                  SavedQueryTerms.digestOf(json),
+                  _ -> {
+                    BitSet slots =
+                        requireNonNull(documents).matches(read(candidate.id(), json).query(), work);
+                    kept.charge(ENTRY_BYTES + (slots.isEmpty() ? 0 : json.length));
+                    return new Match(slots.isEmpty() ? new byte[0] : json, slots);
+                  });
+          if (!match.slots.isEmpty()) {
+            kept.charge(ENTRY_BYTES);
+            matchesById.put(candidate.id(), match);
+          }
+        });
+  }
+
+  void finish() {
+    finished = true;
+  }
+
+  /** Finds the matches that are still as they were tried. Null until all are known. */
+  @Nullable Query matches() {
+    if (!finished || matchesById.isEmpty()) {
+      return finished ? new Query.MatchNone() : null;
+    }
+    return new Query.ConstantScore(
+        new Query.Bool(List.of(), List.of(), List.of(ids(), digests()), List.of(), 0));
+  }
+
+  /**
+   * Finds the matches that have been given an untried query since. Null if there are no matches.
+   */
+  @Nullable Query edited() {
+    return matchesById.isEmpty()
+        ? null
+        : shown(new Query.Bool(List.of(), List.of(), List.of(ids()), List.of(digests()), 0));
+  }
+
+  /**
+   * Adds what a hit shows of the documents, if it is among the matches.
+   *
+   * @param alone whether the search has no other such clause, so that no name needs this one's
+   */
+  void describe(
+      Hit hit,
+      boolean alone,
+      List<Fetch.Highlight> wanted,
+      HitNotes notes,
+      Map<String, List<String>> snippets,
+      SearchAccount work) {
+    Match match = matchesById.get(hit.id());
+    if (match == null) {
+      return;
+    }
+    HeldDocuments held = requireNonNull(documents);
+    SavedQuery search = read(hit.id(), match.json);
+    String slotField = alone ? SLOT : SLOT + "_" + clause.name();
+    List<Integer> slots = match.slots.stream().boxed().toList();
+    notes.slots().put(slotField, slots);
+    if (clause.label() != null) {
+      notes.matchedQueries().add(clause.label());
+    }
+    search
+        .named()
+        .forEach(
+            (name, query) ->
+                held.matches(query, work).stream()
+                    .filter(match.slots::get)
+                    .forEach(
+                        slot ->
+                            notes
+                                .clauses()
+                                .computeIfAbsent(
+                                    slotField + "_" + slot + "_matched_queries",
+                                    _ -> new ArrayList<>())
+                                .add(name)));
+    for (int slot : wanted.isEmpty() ? List.<Integer>of() : slots) {
+      String prefix = (alone ? "" : clause.name() + "_") + (sources.size() > 1 ? slot + "_" : "");
+      held.snippets(slot, search.query(), wanted, work)
+          .forEach((field, texts) -> snippets.put(prefix + field, texts));
+    }
+  }
+
+  private SavedQuery read(String id, byte[] json) {
+    try {
+      return SavedQuery.parse(mapping, json, nowMillis);
+    } catch (ApiException e) {
+      throw e.status() == 400
+          ? ApiException.badRequest(
+              "saved search [%s] no longer fits the mapping: %s".formatted(id, e.getMessage()))
+          : e;
+    }
+  }
+
+  private Query ids() {
+    return new Query.Ids(List.copyOf(matchesById.keySet()));
+  }
+
+  private Query digests() {
+    return new Query.Terms(
+        clause.field().name(),
+        tried.entrySet().stream()
+            .filter(it -> !it.getValue().slots.isEmpty())
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private Query shown(Query query) {
+    return PercolationRounds.shownBy(index, query);
+  }
+}

@@ -1,0 +1,298 @@
+package quillstone.api.search;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
+import quillstone.api.query.Percolate;
+import quillstone.api.query.QueryParser;
+import quillstone.http.ApiException;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.SortKey;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.account.SearchHeap;
+import quillstone.search.account.SearchStoppedException;
+import quillstone.search.account.TooMuchWorkException;
+
+/**
+ * Runs a search that has {@code percolate} clauses. It reads any stored documents, fetches the
+ * saved searches that may match, and tries them here. The search proper then names those that did.
+ *
+ * <p>Invariant: every round is an ordinary search, so a takedown or an alias's filter hides a
+ * document or a saved search here as anywhere. Owned by one thread at a time. See
+ * journal/percolation.md.
+ */
+final class PercolationRounds {
+  private static final int PAGE = 5000;
+  private static final List<SortKey> BY_ID = List.of(new SortKey(SortKey.ID, false));
+  private static final Result LEARNED = new Result(200, 0, _ -> {});
+
+  /** As much as the searches of a data node with half of the heap may have. */
+  private static final SearchHeap HEAP = new SearchHeap(Runtime.getRuntime().maxMemory() / 2);
+
+  private final ParsingTurns turns;
+  private final LikenessLookups lookups;
+  private final SearchPolicy policy;
+  private final Allowance room;
+  private final SearchAccount kept = newAccount();
+
+  /** What runs the search proper, and gives its answer to the presenter. */
+  interface Proper {
+    CompletableFuture<Result> run(BiFunction<SearchPlan, Answer.Found, Result> present);
+  }
+
+  PercolationRounds(
+      ParsingTurns turns, LikenessLookups lookups, SearchPolicy policy, Allowance room) {
+    this.turns = turns;
+    this.lookups = lookups;
+    this.policy = policy;
+    this.room = room;
+  }
+
+  /** The query among the documents that the index's name shows. It may have any number of terms. */
+  static Query shownBy(Index index, Query query) {
+    Query shown =
+        new QueryParser(index.spec().mapping(), System.currentTimeMillis())
+            .limited(new Query.MatchAll(), index.filter());
+    return shown instanceof Query.MatchAll
+        ? query
+        : new Query.Bool(List.of(shown), List.of(), List.of(query), List.of(), 0);
+  }
+
+  CompletableFuture<Result> run(
+      Proper proper, BiFunction<SearchPlan, Answer.Found, Result> present) {
+    return completedFuture(0)
+        .thenCompose(first -> percolate(first, () -> search(proper, present)))
+        .whenComplete((_, _) -> kept.close());
+  }
+
+  /** Goes through the clauses from this one on. */
+  private CompletableFuture<Result> percolate(int place, Supplier<CompletableFuture<Result>> next) {
+    if (place == lookups.percolations().size()) {
+      return next.get();
+    }
+    Percolation each = lookups.percolations().get(place);
+    Supplier<CompletableFuture<Result>> attempts =
+        () -> {
+          Fetch queries = Fetch.only(each.clause.field().path());
+          var first = new Search(each.candidates(kept), PAGE, BY_ID, null, 0, List.of(), queries);
+          return attempt(each, first, () -> percolate(place + 1, next));
+        };
+    Percolate.Stored stored = each.clause.stored();
+    if (stored == null) {
+      return onWorker(attempts);
+    }
+    Index source = lookups.single(stored.index());
+    Search read = Search.top(shownBy(source, new Query.Ids(List.of(stored.id()))), 1, Fetch.SOURCE);
+    return ask(
+        source,
+        read,
+        /* quarters= */ 2,
+        found -> {
+          if (found.ranked().hits().isEmpty()) {
+            throw found.coverage().partial()
+                ? new ApiException(
+                    503,
+                    "search_phase_execution_exception",
+                    "the document of [percolate] could not be read in time")
+                : new ApiException(
+                    404,
+                    "resource_not_found_exception",
+                    "[%s] has no document [%s] to percolate"
+                        .formatted(stored.index(), stored.id()));
+          }
+          each.addStored(found.ranked().hits().getFirst().source());
+          return attempts.get();
+        });
+  }
+
+  private CompletableFuture<Result> attempt(
+      Percolation each, Search page, Supplier<CompletableFuture<Result>> next) {
+    return ask(
+        each.index,
+        page,
+        /* quarters= */ policy.partials() == SearchPolicy.Partials.ALL ? 3 : 4,
+        found -> {
+          List<Hit> hits = found.ranked().hits();
+          each.coverage = each.coverage.sharedWith(found.coverage());
+          for (Hit hit : hits) {
+            try (SearchAccount work = newAccount()) {
+              work.poll();
+              each.attempt(hit, kept, work);
+            }
+          }
+          if (hits.size() == PAGE) {
+            return attempt(each, page.paged(hits.getLast().sortValues(), PAGE), next);
+          }
+          each.finish();
+          return next.get();
+        });
+  }
+
+  private CompletableFuture<Result> search(
+      Proper proper, BiFunction<SearchPlan, Answer.Found, Result> present) {
+    var shown = new AtomicReference<Supplier<Result>>();
+    return proper
+        .run(
+            (plan, found) -> {
+              shown.set(() -> described(plan, found, present));
+              return LEARNED;
+            })
+        .thenCompose(
+            result ->
+                result.status() != LEARNED.status()
+                    ? completedFuture(result)
+                    : requireUnedited(
+                        0,
+                        () ->
+                            completedFuture(
+                                requireNonNull(shown.get()).get().dueBy(result.dueNanos()))));
+  }
+
+  /** A saved search that was edited between the rounds may match as it is now, too. */
+  private CompletableFuture<Result> requireUnedited(
+      int place, Supplier<CompletableFuture<Result>> next) {
+    // A shard that is down takes all the time, and such an answer may lack alerts anyway.
+    if (place == lookups.percolations().size() || policy.partials() == SearchPolicy.Partials.ALL) {
+      return onWorker(next);
+    }
+    Percolation each = lookups.percolations().get(place);
+    Query edited = each.edited();
+    if (edited == null) {
+      return requireUnedited(place + 1, next);
+    }
+    return ask(
+        each.index,
+        Search.top(edited, 1, Fetch.NOTHING),
+        /* quarters= */ 4,
+        found -> {
+          if (!found.ranked().hits().isEmpty()) {
+            throw Indices.changed();
+          }
+          return requireUnedited(place + 1, next);
+        });
+  }
+
+  private Result described(
+      SearchPlan plan, Answer.Found found, BiFunction<SearchPlan, Answer.Found, Result> present) {
+    var notes = new IdentityHashMap<Hit, HitNotes>();
+    var hits = new ArrayList<>(found.ranked().hits());
+    for (int i = plan.request().from(); i < hits.size(); i++) {
+      Hit hit = hits.get(i);
+      List<Percolation> own = percolationsOf(plan.indexOf(hit.shard()));
+      List<Fetch.Highlight> wanted = plan.requestOf(hit.shard()).search().fetch().highlights();
+      var noted = new HitNotes(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+      var snippets = new LinkedHashMap<>(hit.highlights());
+      try (var work = wanted.isEmpty() ? new SearchAccount(HEAP, () -> false) : newAccount()) {
+        own.forEach(each -> each.describe(hit, own.size() == 1, wanted, noted, snippets, work));
+      }
+      hits.set(i, hit.withHighlights(snippets));
+      kept.chargeText(hits.get(i).textBytes());
+      notes.put(hits.get(i), noted);
+    }
+    var tried = new Coverage(0, ShardSet.EMPTY);
+    for (Index index : plan.indices()) {
+      int shards = index.spec().shardCount();
+      tried =
+          tried.followedBy(
+              percolationsOf(index).stream()
+                  .map(each -> each.coverage)
+                  .reduce(new Coverage(shards, ShardSet.range(0, shards)), Coverage::sharedWith));
+    }
+    return present.apply(
+        new SearchPlan(
+            plan.indices(),
+            plan.request(),
+            plan.searches(),
+            hit -> notes.getOrDefault(hit, HitNotes.NONE)),
+        new Answer.Found(
+            found.ranked().withHits(hits),
+            found.coverage().sharedWith(tried),
+            found.statistics(),
+            found.cutTerms()));
+  }
+
+  private List<Percolation> percolationsOf(Index index) {
+    return lookups.percolations().stream()
+        .filter(each -> each.index.entry().id() == index.entry().id())
+        .toList();
+  }
+
+  /**
+   * Goes on, on a worker, with what is found by so many quarters of the time. With all four, it
+   * must be whole.
+   */
+  private CompletableFuture<Result> ask(
+      Index index,
+      Search search,
+      int quarters,
+      Function<Answer.Found, CompletableFuture<Result>> next) {
+    var hurried =
+        new SearchPolicy(
+            policy.timeout().multipliedBy(quarters).dividedBy(4),
+            /* namesTimeout= */ true,
+            false,
+            quarters == 4 ? SearchPolicy.Partials.NONE : SearchPolicy.Partials.ALL);
+    var answer = new AtomicReference<Answer.Found>();
+    return new SearchRunner(index.searches(), index.spec().shardCount(), room)
+        .run(
+            turns.request(),
+            SearchRequest.plain(search, hurried, null),
+            completedFuture(null),
+            found -> {
+              answer.set(found);
+              return LEARNED;
+            })
+        .thenCompose(
+            result -> {
+              Answer.Found found = answer.get();
+              return found == null ? completedFuture(result) : onWorker(() -> next.apply(found));
+            });
+  }
+
+  private CompletableFuture<Result> onWorker(Supplier<CompletableFuture<Result>> step) {
+    // Its account is closed when the result completes, so no timer may complete that meanwhile.
+    return completedFuture(step)
+        .thenComposeAsync(PercolationRounds::stoppable, turns.request().workers());
+  }
+
+  private static CompletableFuture<Result> stoppable(Supplier<CompletableFuture<Result>> step) {
+    try {
+      return step.get();
+    } catch (TooMuchWorkException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    } catch (SearchStoppedException _) {
+      throw ApiException.overloaded(
+          "too many large documents are being percolated: send fewer at once");
+    }
+  }
+
+  private SearchAccount newAccount() {
+    return new SearchAccount(
+        HEAP,
+        () -> {
+          if (!turns.hasTime(policy.timeout())) {
+            throw ApiException.overloaded(
+                "the timeout passed before [percolate] had tried every saved search that may match: raise [timeout]");
+          }
+          return false;
+        });
+  }
+}

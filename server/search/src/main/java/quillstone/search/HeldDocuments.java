@@ -1,0 +1,163 @@
+package quillstone.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.BytesRef;
+import quillstone.index.analysis.AnalysisMeter;
+import quillstone.index.analysis.AnalyzedDocument;
+import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.buffer.WriteBuffer;
+import quillstone.index.segment.Deletions;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.SegmentView;
+import quillstone.index.segment.TermCursor;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.DraftResolver;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.WordPattern;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.highlight.Highlighter;
+import quillstone.search.match.QueryPlan;
+import quillstone.search.match.SegmentSearch;
+import quillstone.store.StoredDocument;
+import quillstone.store.Summary;
+
+/**
+ * A few documents that are in no index, and are searched as they would be in one. Owned by one
+ * thread at a time.
+ */
+public final class HeldDocuments {
+  private static final ShardSet ONLY_SHARD = ShardSet.range(0, 1);
+
+  private record Held(byte[] id, byte[] body) implements StoredDocument {
+    @Override
+    public int shard() {
+      return 0;
+    }
+
+    @Override
+    public Version version() {
+      return Version.NONE;
+    }
+
+    @Override
+    public byte[] summary() {
+      try {
+        return Summary.of(body);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public int bodyBytes() {
+      return body.length;
+    }
+  }
+
+  private final CollectionSpec collection;
+  private final List<Held> held = new ArrayList<>();
+  private final List<AnalyzedDocument> analyzed = new ArrayList<>();
+  private final SegmentView view;
+  private final Map<String, List<Query.Term>> termsByField = new HashMap<>();
+
+  /** The sources must be valid. The account is charged for as long as this is held. */
+  public HeldDocuments(Mapping mapping, List<byte[]> sources, SearchAccount account) {
+    collection = new CollectionSpec("held", 1, mapping);
+    var analyzer = new DocumentAnalyzer(mapping);
+    var buffer = new WriteBuffer(mapping, null);
+    long[] charged = new long[1];
+    var meter =
+        new AnalysisMeter(
+            bytes -> {
+              account.charge(bytes - charged[0]);
+              account.poll(bytes - charged[0]);
+              charged[0] = bytes;
+              return bytes;
+            });
+    for (byte[] source : sources) {
+      Key key = Key.of(Integer.toString(held.size()), 1);
+      held.add(new Held(key.id().getBytes(UTF_8), source));
+      analyzed.add(analyzer.analyze(source, meter));
+      buffer.add(key, analyzed.getLast());
+    }
+    view = new SegmentView(buffer.snapshot(), Deletions.NONE);
+  }
+
+  public List<AnalyzedDocument> analyzed() {
+    return analyzed;
+  }
+
+  /** The places of those that the query matches. */
+  public BitSet matches(Query query, SearchAccount account) {
+    var plan =
+        new QueryPlan(
+            collection,
+            new Query.ConstantScore(resolved(query, account)),
+            Statistics.NONE,
+            (_, docs) -> Arrays.stream(docs).mapToObj(held::get).toList(),
+            account,
+            () -> false);
+    var found = new BitSet();
+    for (var search = new SegmentSearch(plan, view, ONLY_SHARD); search.nextWindow(); ) {
+      search.retainMatches().forEach(found::set);
+    }
+    return found;
+  }
+
+  /** What the query marks in the document at this place. */
+  public Map<String, List<String>> snippets(
+      int place, Query query, List<Fetch.Highlight> wanted, SearchAccount account) {
+    List<Fetch.Highlight> plain =
+        wanted.stream()
+            .map(it -> it.query() == null ? it : it.of(it.field(), resolved(it.query(), account)))
+            .toList();
+    return new Highlighter(collection.mapping(), resolved(query, account), plain, account)
+        .snippets(held.get(place).body);
+  }
+
+  /** Each pattern stands for the closest terms of these documents. */
+  private Query resolved(Query query, SearchAccount account) {
+    List<QueryDraft> drafts = DraftResolver.draftsOf(query);
+    if (drafts.isEmpty()) {
+      return query;
+    }
+    var found = new LinkedHashMap<Query.Term, Long>();
+    for (WordPattern pattern : DraftResolver.patternsOf(drafts)) {
+      List<Query.Term> terms = termsByField.computeIfAbsent(pattern.field(), this::termsOf);
+      account.poll((long) Byte.SIZE * terms.size());
+      pattern
+          .choose(terms)
+          .forEach(it -> found.put(new Query.Term(pattern.field(), it.text()), 1L));
+    }
+    return new DraftResolver(Statistics.NONE, new Statistics(Map.of(), found)).resolve(query);
+  }
+
+  private List<Query.Term> termsOf(String name) {
+    int number = collection.mapping().numberOf(name);
+    FieldIndex field = number < 0 ? null : view.segment().field(number);
+    var terms = new ArrayList<Query.Term>();
+    if (field != null) {
+      for (TermCursor cursor = field.terms(new BytesRef(), null); cursor.next(); ) {
+        terms.add(new Query.Term(name, cursor.term().utf8ToString()));
+      }
+    }
+    return terms;
+  }
+}
