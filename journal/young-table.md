@@ -6,6 +6,8 @@ Half of the ranking was paid once for each segment. [Deriving a fast form of eac
 **Decision.** One appendable table covers a store's buffers and small segments, as a cache that follows snapshots ([the manual](../docs/internals/ranking.md#the-young-table)).
 The leaf now completes 25,000 a second. **It costs 0.66 of `f9b1651`, where we wanted 0.4,** and a large node gains almost nothing. [Without it](dates-and-ties-in-many-shards.md#the-young-table-stays) that leaf is still a quarter dearer.
 
+Since then a large store [has none](cost-of-the-young.md#one-structure).
+
 ## The whole leaf
 
 `perf/scripts/leaf` on a quiet machine, three runs by turns, with the median of the last four steps of 8 s at 8,300 a second. No step has a rebuilding, which adds about 2 µs at that rate.

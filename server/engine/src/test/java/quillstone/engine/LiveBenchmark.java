@@ -29,6 +29,7 @@ import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.TextCorpus;
 import quillstone.bench.workload.WriteMix;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -63,8 +64,11 @@ final class LiveBenchmark {
   /** A search's floor is its best hit of this rank after the load. With 0 it has none. */
   private static final int FLOOR = Integer.getInteger("floor", 5);
 
-  /** The jobs go to so many equal ranges of the shards in turn. */
+  /** The jobs go to each choice of so many equal ranges of the shards in turn. */
   private static final int COPYSETS = Integer.getInteger("copysets", 1);
+
+  /** So many searches in a hundred are hedges, each of a hundredth of the shards. */
+  private static final int HEDGES = Integer.getInteger("hedges", 0);
 
   private static final boolean HINTED = COPYSETS > 1 && !Boolean.getBoolean("unhinted");
 
@@ -76,6 +80,10 @@ final class LiveBenchmark {
 
   private static final int ERASE_SECONDS = Integer.getInteger("erase", 1800);
   private static final long DISK_BYTES = Integer.getInteger("disk", 30) * 1_000_000_000L;
+
+  /** The memory for segments, if it is not to be all that the machine has. */
+  private static final long POOL_BYTES = Integer.getInteger("pool", 0) * 1_000_000_000L;
+
   private static final int STEP_SECONDS = Integer.getInteger("step", 20);
   private static final int QUERIES = 40_000;
   private static final int WARM_UP = 10_000;
@@ -87,6 +95,7 @@ final class LiveBenchmark {
   private final Corpus corpus;
   private final AtomicInteger clock = new AtomicInteger(EARLIER_RUNS << 24);
   private final Recorder latency = new Recorder(2);
+  private final Recorder segments = new Recorder(2);
   private final Map<Long, Long> threadNanos = new HashMap<>();
   private final Map<String, Long> totalNanos = new TreeMap<>();
   private final Map<String, Long> stepNanos = new TreeMap<>();
@@ -108,7 +117,8 @@ final class LiveBenchmark {
     var collection = new CollectionSpec("archive", Integer.parseInt(arguments[2]), Mapping.DEFAULT);
     Runtime runtime = Runtime.getRuntime();
     int cores = Integer.getInteger("cores", runtime.availableProcessors());
-    var settings = IndexSettings.forMachine(cores, runtime.maxMemory());
+    var usual = IndexSettings.forMachine(cores, runtime.maxMemory());
+    var settings = POOL_BYTES == 0 ? usual : TestIndex.in(new BlockPool(POOL_BYTES), usual);
     try (var index = new TestIndex(Path.of(arguments[0]), collection, settings, DiskGate.OPEN)) {
       new LiveBenchmark(index, Integer.parseInt(arguments[3]))
           .run(Path.of(arguments[1]), Integer.parseInt(arguments[4]));
@@ -138,9 +148,10 @@ final class LiveBenchmark {
       Map<String, Long> step = threadTimes();
       var micros = latency.getIntervalHistogram();
       System.out.printf(
-          "%4d s: %.0f us a search, p99.9 %d ms, CPU s %s %s%n",
+          "%4d s: %.0f us a search of %.1f segments, p99.9 %d ms, CPU s %s %s%n",
           second,
           step.getOrDefault("search", 0L) / 1e3 / micros.getTotalCount(),
+          segments.getIntervalHistogram().getMean(),
           micros.getValueAtPercentile(99.9) / 1000,
           inSeconds(step),
           shape());
@@ -231,12 +242,34 @@ final class LiveBenchmark {
       var rank = (Task.Rank) tasks.get(i % tasks.size());
       Search search =
           Search.top(rank.search().query(), 20 + i / tasks.size() % 8, Fetch.only("title"));
+      ShardSet shards = shardsOf(i);
+      segments.recordValue(countSegmentsOf(shards));
       var _ =
           index
-              .start(new Task.Rank(search, rank.statistics(), rank.floor()), copyset(i % COPYSETS))
+              .start(new Task.Rank(search, rank.statistics(), rank.floor()), shards)
               .finding
               .thenRun(() -> latency.recordValue((System.nanoTime() - due) / 1000));
       index.node.store().countSearches(SAMPLE - 1, 0);
+    }
+  }
+
+  private ShardSet shardsOf(int search) {
+    int hedged = Math.max(1, index.all.size() / 100);
+    if (search * 37L % 100 < HEDGES) {
+      int first = search % (index.all.size() / hedged) * hedged;
+      return ShardSet.range(first, first + hedged);
+    }
+    int choice = 1 + search % ((1 << COPYSETS) - 1);
+    return ShardSet.unionOf(
+        IntStream.range(0, COPYSETS).filter(bit -> (choice >> bit & 1) == 1).boxed().toList(),
+        this::copyset);
+  }
+
+  private long countSegmentsOf(ShardSet shards) {
+    try (Snapshot snapshot = index.node.store().pin()) {
+      return snapshot.views().stream()
+          .filter(view -> view.segment().ranges(shards).length > 0)
+          .count();
     }
   }
 

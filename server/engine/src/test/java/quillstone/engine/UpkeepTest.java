@@ -76,6 +76,33 @@ class UpkeepTest {
     }
   }
 
+  @Test
+  void aMergeOfManySegmentsIsHurriedOnlyWhileSearchesPayForThem() throws IOException {
+    var gate = new StallingGate();
+    try (var index =
+        new TestIndex(folder, changes.collection, TestIndex.settings(1, ROOMY), gate)) {
+      Space roomy = index.space;
+      index.space = new Space(roomy.reserveBytes(), roomy.totalBytes());
+      for (int segment = 0; segment < 12; segment++) {
+        index.apply(List.of(changes.put("d" + segment, "sealed")));
+        index.checkpoint();
+      }
+      CompletableFuture<Void> merging = gate.stall();
+      try {
+        index.space = roomy;
+        await(merging);
+        assertThat(index.node.store().haste()).isZero();
+
+        Awaitility.await()
+            .until(() -> index.ids(SEALED).size() == 12 && index.node.store().haste() > 0.5);
+      } finally {
+        gate.resume();
+      }
+      await(index.node.tidy());
+      assertThat(index.node.store().haste()).isZero();
+    }
+  }
+
   @ParameterizedTest(name = "of an erasure with time to spare: {0}")
   @ValueSource(booleans = {false, true})
   void aMergeThatKeepsAnExportWaitingIsGivenUp(boolean erasing) throws IOException {

@@ -436,7 +436,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     return problems;
   }
 
-  /** How late the rewriting of superseded text is, from 0 to 1. It never blocks. */
+  /** How late merges are, for old text or for searches, from 0 to 1. It never blocks. */
   public double haste() {
     return upkeep.merger().haste();
   }

@@ -100,7 +100,7 @@ public final class WriteBuffer {
       }
     }
     ids = ArrayUtil.grow(ids, size + 1);
-    shards = ArrayUtil.grow(shards, size + 1);
+    shards = ArrayUtil.grow(shards, size + ShardFilter.SLACK);
     ids[size] = key.id().getBytes(UTF_8);
     shards[size] = key.shard();
     lastDocs.put(new BytesRef(ids[size]), size);
@@ -202,7 +202,7 @@ public final class WriteBuffer {
 
     @Override
     public void retainShards(DocWindow window, ShardSet wanted) {
-      window.retainIf(doc -> wanted.contains(shards[doc]));
+      ShardFilter.retain(window, shards, wanted);
     }
 
     @Override

@@ -24,10 +24,6 @@ final class TablePayoff {
   private static final long BUILD_AFTER_NANOS = MILLISECONDS.toNanos(500);
   private static final long DROP_AFTER_NANOS = SECONDS.toNanos(3);
 
-  // A large store's searches gain only a twentieth, so a lull in its writes must not start a build.
-  private static final int FREE_WRITES_OF_LARGE_STORE = 5;
-  private static final long LARGE_STORE_AFTER_NANOS = SECONDS.toNanos(30);
-
   private long startNanos;
   private long searches;
   private long changes = -1;
@@ -37,15 +33,12 @@ final class TablePayoff {
   /** For how long a table has paid without a break, or if negative has not. */
   private long paidNanos;
 
-  private boolean coversAll = true;
-
   /**
    * Takes the store's totals so far.
    *
    * @param isSmall whether a table could cover all of it
    */
   void observe(long nowNanos, long allSearches, long allChanges, boolean isSmall) {
-    coversAll = isSmall;
     long nanos = nowNanos - startNanos;
     if (changes >= 0 && nanos < WINDOW_NANOS) {
       return;
@@ -55,9 +48,9 @@ final class TablePayoff {
     searchesSinceLull = nowNanos - searchedNanos > LULL_NANOS ? 0 : searchesSinceLull + searched;
     if (changes >= 0) {
       double affordable =
-          (isSmall ? FREE_WRITES_PER_SECOND : FREE_WRITES_OF_LARGE_STORE) * (nanos / 1e9)
-              + (double) searched / SEARCHES_PER_WRITE;
-      boolean pays = searchesSinceLull >= MIN_SEARCHES && allChanges - changes <= affordable;
+          FREE_WRITES_PER_SECOND * (nanos / 1e9) + (double) searched / SEARCHES_PER_WRITE;
+      boolean pays =
+          isSmall && searchesSinceLull >= MIN_SEARCHES && allChanges - changes <= affordable;
       paidNanos = pays ? Math.max(0, paidNanos) + nanos : Math.min(0, paidNanos) - nanos;
     }
     startNanos = nowNanos;
@@ -66,7 +59,7 @@ final class TablePayoff {
   }
 
   boolean isWorthBuilding() {
-    return paidNanos >= (coversAll ? BUILD_AFTER_NANOS : LARGE_STORE_AFTER_NANOS);
+    return paidNanos >= BUILD_AFTER_NANOS;
   }
 
   boolean isWorthAppending() {

@@ -28,11 +28,8 @@ import quillstone.store.Snapshot;
  * and of writes. The old one serves until the new one is ready. Thread-safe.
  */
 public final class YoungTier implements IndexFollower {
-  /** A store with no more documents is covered whole. */
-  private static final int MAX_WHOLE_DOCS = 1 << 17;
-
-  /** Of a larger one, the smallest segments are, up to so many documents. */
-  private static final int MAX_YOUNG_DOCS = 1 << 15;
+  /** A larger store has none. Beside large segments it is no quicker than the small ones. */
+  private static final int MAX_DOCS = 1 << 17;
 
   /** A search appends for about a millisecond at most. */
   private static final int WORDS_PER_SEARCH = 1 << 13;
@@ -114,7 +111,7 @@ public final class YoungTier implements IndexFollower {
     // In this order, a table that is just being finished is seen as one or the other.
     SegmentMaps next = building;
     TableFollower follower = current;
-    if (next != null && result.size() <= 2 * MAX_WHOLE_DOCS) {
+    if (next != null && result.size() <= 2 * MAX_DOCS) {
       next.carryOver(sources, order, result);
     }
     if (follower != null && result.size() <= follower.table.capacity) {
@@ -140,10 +137,7 @@ public final class YoungTier implements IndexFollower {
     reviewRequested.set(false);
     try (Snapshot snapshot = feed.pin()) {
       payoff.observe(
-          nowNanos,
-          searches.sum(),
-          feed.changeCount(),
-          liveCount(snapshot.views()) <= MAX_WHOLE_DOCS);
+          nowNanos, searches.sum(), feed.changeCount(), liveCount(snapshot.views()) <= MAX_DOCS);
     }
     appending = payoff.isWorthAppending();
     BlockPool pool = feed.pool();
@@ -289,8 +283,7 @@ public final class YoungTier implements IndexFollower {
 
   /** As many of the last and smallest views as the limits allow. */
   private static List<SegmentView> young(List<SegmentView> views, long mostDocs) {
-    long all = liveCount(views);
-    long room = Math.min(mostDocs, all <= MAX_WHOLE_DOCS ? all : MAX_YOUNG_DOCS);
+    long room = Math.min(mostDocs, MAX_DOCS);
     int first = views.size();
     while (first > 0
         && SegmentMaps.canMap(views.get(first - 1).segment())

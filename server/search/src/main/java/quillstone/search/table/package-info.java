@@ -1,7 +1,7 @@
 /**
- * The <em>young table</em>: a second index, in spare memory, of the documents in a store's write
- * buffers and small segments. On a small leaf that is all of them. It is a cache: any segment that
- * it does not cover in some snapshot is searched as if there were no table.
+ * The <em>young table</em>: a second index, in spare memory, of the documents in a small store, or
+ * in as many of its smallest segments as fit. It is a cache: any segment that it does not cover in
+ * some snapshot is searched as if there were no table.
  *
  * <p>A <em>key</em> is a word, a pair of neighbouring words that are not rare, a prefix, or a
  * bucket of numbers. Keys are exact, and each is known by its <em>handle</em>, the address of its

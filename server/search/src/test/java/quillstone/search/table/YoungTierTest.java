@@ -59,6 +59,16 @@ class YoungTierTest {
   }
 
   @Test
+  void aLargeStoreHasNoneEvenIfNothingIsWritten() {
+    var payoff = new TablePayoff();
+    for (int second = 0; second < 100; second++) {
+      payoff.observe(second * 1_000_000_000L, second * 10_000L, 0, /* isSmall= */ false);
+      assertThat(payoff.isWorthBuilding()).isFalse();
+    }
+    assertThat(payoff.isWorthKeeping()).isFalse();
+  }
+
+  @Test
   void itGivesWayToSegmentsThatNeedTheMemory() {
     pass(2, 200, 0);
     try (var _ = feed.pool().hold(BUDGET_BYTES)) {

@@ -13,12 +13,10 @@ import java.util.function.BooleanSupplier;
  */
 public record BufferLimits(
     BufferBudget budget, int maxFrozen, BooleanSupplier searched, long loadBytesPerSecond) {
-  private static final int SEARCHED_DOCUMENTS = 1 << 11;
+  /** Half of these cost a search about what one more small segment would. */
+  private static final int USUAL_DOCUMENTS = 1 << 13;
 
-  /** Under many writes, fewer flushes and merges are worth a dearer search of the buffer. */
-  private static final int BUSY_DOCUMENTS = 1 << 12;
-
-  private static final int UNSEARCHED_DOCUMENTS = 1 << 16;
+  private static final int LOAD_DOCUMENTS = 1 << 16;
 
   /** While searches come, puts wait rather than leave more documents than this in buffers. */
   private static final int MAX_SEARCHED_DOCUMENTS = 1 << 15;
@@ -32,19 +30,32 @@ public record BufferLimits(
   /** So that a load of long documents is soon noticed. */
   private static final long MAX_UNSEARCHED_BYTES = 32 << 20;
 
+  private static final double NEARLY_DUE = 0.7;
+
   public BufferLimits(BufferBudget budget, int maxFrozen, BooleanSupplier searched) {
     this(budget, maxFrozen, searched, 4 << 20);
   }
 
   boolean isDue(VersionBuffer open) {
-    int youngDocuments = open.isForLoad() ? UNSEARCHED_DOCUMENTS : BUSY_DOCUMENTS;
+    return ripeness(open) >= 1;
+  }
+
+  /** From 0, for an empty buffer, to 1 or more, at which it is due. */
+  private double ripeness(VersionBuffer open) {
+    int mostDocuments =
+        open.isForLoad() && open.ageNanos() <= YOUNG_NANOS ? LOAD_DOCUMENTS : USUAL_DOCUMENTS;
     long mostBytes =
         open.isForLoad()
             ? MAX_LOAD_BYTES
             : searched.getAsBoolean() ? budget.totalBytes() : MAX_UNSEARCHED_BYTES;
-    return open.heapBytes() >= Math.min(mostBytes, shareBytes())
-        || open.documentCount()
-            >= (open.ageNanos() > YOUNG_NANOS ? SEARCHED_DOCUMENTS : youngDocuments);
+    return Math.max(
+        (double) open.heapBytes() / Math.min(mostBytes, shareBytes()),
+        (double) open.documentCount() / mostDocuments);
+  }
+
+  /** Whether searches would pay for a needless segment, if it were flushed now. */
+  boolean isPremature(VersionBuffer open) {
+    return searched.getAsBoolean() && !open.isEmpty() && ripeness(open) < NEARLY_DUE;
   }
 
   /**
@@ -65,7 +76,7 @@ public record BufferLimits(
   /** From 0, for empty buffers, to 1 or more, at which puts wait. */
   double fill(int documents) {
     int maxDocuments =
-        searched.getAsBoolean() ? MAX_SEARCHED_DOCUMENTS : (maxFrozen + 1) * UNSEARCHED_DOCUMENTS;
+        searched.getAsBoolean() ? MAX_SEARCHED_DOCUMENTS : (maxFrozen + 1) * LOAD_DOCUMENTS;
     return Math.max(
         (double) budget.held().bytes() / budget.totalBytes(), (double) documents / maxDocuments);
   }

@@ -138,6 +138,11 @@ public final class IndexState {
     }
   }
 
+  /** See {@link BufferLimits#isPremature}. */
+  public synchronized boolean isTooSoonToFreeze() {
+    return limits.isPremature(open);
+  }
+
   synchronized void freezeNow() {
     freeze();
   }

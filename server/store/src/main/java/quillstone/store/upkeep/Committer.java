@@ -35,6 +35,9 @@ import quillstone.store.state.Unindexed;
 public final class Committer implements AutoCloseable {
   private static final long WORTH_A_SEGMENT_BYTES = 16 << 20;
 
+  /** A commit that frees less than such a part of the files can wait for some seconds. */
+  private static final int MODEST_PART = 8;
+
   private final CollectionSpec collection;
   private final IndexState state;
   private final SegmentFiles files;
@@ -230,20 +233,24 @@ public final class Committer implements AutoCloseable {
    * The sources of a merge stay on the disk until a commit, and an idle node is asked for none. A
    * flush that a commit has named need not be made again from the log after a crash. But while
    * writes come, a commit makes a small segment, whose merge would call for the next commit. So
-   * small gains then wait for the log's checkpoint.
+   * small gains then wait for the log's checkpoint, and modest ones for a buffer that is nearly
+   * due.
    */
   private void sweepNow() throws IOException {
     long changes = state.changeCount();
     boolean idle = changes == changesAtSweep;
     changesAtSweep = changes;
     Catalog latest = state.peek();
+    long freedBytes = bytesFreedBy(latest);
     long gainedBytes =
-        bytesFreedBy(latest)
+        freedBytes
             + latest.files().stream()
                 .filter(file -> !durable.contains(file))
                 .mapToLong(SegmentFile::bytes)
                 .sum();
-    if (gainedBytes > (idle ? 0 : WORTH_A_SEGMENT_BYTES)) {
+    long allBytes = durable.stream().mapToLong(SegmentFile::bytes).sum();
+    boolean waits = !idle && freedBytes < allBytes / MODEST_PART && state.isTooSoonToFreeze();
+    if (gainedBytes > (idle ? 0 : WORTH_A_SEGMENT_BYTES) && !waits) {
       commitLatest();
     }
   }

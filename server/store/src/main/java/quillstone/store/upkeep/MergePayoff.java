@@ -21,8 +21,8 @@ import quillstone.store.state.MaskedSource;
  */
 record MergePayoff(
     ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSource> crowdedOut, double margin) {
-  /** Under 1, since a merged segment starts afresh though its larger source was paid for too. */
-  static final double USUAL_MARGIN = 0.7;
+  /** Well under 1, since searches are mostly steady, and a merged segment's count starts afresh. */
+  static final double USUAL_MARGIN = 0.4;
 
   /** Takes segments of documents, the largest last. */
   boolean pays(List<MaskedSource> bySize) {

@@ -23,6 +23,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import quillstone.index.io.CorruptSectionException;
@@ -105,6 +106,7 @@ public final class Merger implements AutoCloseable {
 
   private final SegmentSearches searches = new SegmentSearches();
   private final WriteActivity writes = new WriteActivity(System.nanoTime());
+  private final SegmentGlut glut = new SegmentGlut(System.nanoTime());
 
   // For the disk as it was last measured.
   private volatile MergeLimit limit;
@@ -113,7 +115,7 @@ public final class Merger implements AutoCloseable {
   private volatile List<ShardSet> searchedTogether = List.of();
 
   /** As of the last choice of a merge. */
-  private Copysets copysets = Copysets.UNDIVIDED;
+  private volatile Copysets copysets = Copysets.UNDIVIDED;
 
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
@@ -256,9 +258,12 @@ public final class Merger implements AutoCloseable {
     return lastingFailure;
   }
 
-  /** See {@link DeadTextClock#haste}. It never blocks. */
+  /** The greater of {@link DeadTextClock#haste} and {@link SegmentGlut#haste}. It never blocks. */
   public double haste() {
-    return deadText.haste(System.nanoTime());
+    int surplus = (int) mergeable().filter(MaskedSource::hasIndex).count() - copysets.sets().size();
+    // No haste would help segments that cannot be merged, as for want of room.
+    return Math.max(
+        deadText.haste(System.nanoTime()), writingBytes() > 0 ? glut.haste(surplus) : 0);
   }
 
   /** Rests a while if merges are far behind. */
@@ -493,11 +498,15 @@ public final class Merger implements AutoCloseable {
   }
 
   private int backlog() {
-    return (int) state.peek().maskedFiles().stream().filter(each -> !limit.isFull(each)).count();
+    return (int) mergeable().count();
+  }
+
+  private Stream<MaskedSource> mergeable() {
+    return state.peek().maskedFiles().stream().filter(each -> !limit.isFull(each));
   }
 
   private double urgency() {
-    return Math.max(haste(), 2.0 * backlog() / URGENT_BACKLOG - 1);
+    return Math.max(deadText.haste(System.nanoTime()), 2.0 * backlog() / URGENT_BACKLOG - 1);
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
@@ -513,7 +522,9 @@ public final class Merger implements AutoCloseable {
       List<SegmentFile> all = snapshot.catalog().files();
       failures.forgetAllBut(all);
       lastingFailure = failures.lasting(claimed::contains);
-      searches.update(snapshot.catalog().maskedFiles(), pace.searches());
+      SegmentSearches.Totals searched = pace.searches();
+      searches.update(snapshot.catalog().maskedFiles(), searched);
+      glut.observe(System.nanoTime(), searched.all(), state.changeCount());
       deadText.update(
           deathsIn(snapshot.catalog().maskedFiles()),
           System.currentTimeMillis(),

@@ -26,6 +26,18 @@ class AfterALoadTest {
   }
 
   @Test
+  void itsMergesStopYieldingToSearchesOnlyOnceItHasEnded() {
+    var glut = new SegmentGlut(0);
+    glut.observe(MILLISECONDS.toNanos(1_000), 5_000, 20_000);
+    assertThat(glut.haste(50)).isZero();
+
+    glut.observe(MILLISECONDS.toNanos(2_000), 10_000, 20_600);
+
+    assertThat(glut.haste(50)).isEqualTo(SegmentGlut.MOST_HASTE);
+    assertThat(glut.haste(4)).as("once they have caught up").isZero();
+  }
+
+  @Test
   void itsSegmentsAreSharedEvenlyAmongThreads() {
     List<Integer> sizes = IntStream.rangeClosed(20, 39).mapToObj(i -> 1000 * i).toList();
 

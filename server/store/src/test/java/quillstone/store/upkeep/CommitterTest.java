@@ -92,4 +92,33 @@ class CommitterTest {
 
     assertThat(index.committedSizes()).containsExactly(30, 17, 1);
   }
+
+  @Test
+  void underSearchesItWaitsForABufferThatIsNearlyDue() throws IOException, InterruptedException {
+    index.committer.checkpoint().join();
+    index.searched = true;
+    index.put(30, 47, 1 << 20);
+    index.flush();
+    index.put(47, 48, 100);
+
+    index.committer.sweep().join();
+    assertThat(index.committedSizes()).containsExactly(30);
+    index.put(48, 7_047, 0);
+    index.committer.sweep().join();
+
+    assertThat(index.committedSizes()).containsExactly(7_000, 30, 17);
+  }
+
+  @Test
+  void butNotIfItFreesMuchOfTheDisk() throws IOException, InterruptedException {
+    index.searched = true;
+    index.put(30, 47, 1 << 20);
+    index.committer.checkpoint().join();
+    index.mergeAll();
+    index.put(47, 48, 100);
+
+    index.committer.sweep().join();
+
+    assertThat(index.committedSizes()).containsExactly(47, 1);
+  }
 }

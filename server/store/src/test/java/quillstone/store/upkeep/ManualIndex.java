@@ -44,6 +44,7 @@ final class ManualIndex implements AutoCloseable {
   private final SegmentFiles files;
   private final Random random = new Random(1);
   private long clock;
+  volatile boolean searched;
 
   ManualIndex(Path path) throws IOException {
     var folder = new IndexFolder(path, DiskGate.OPEN, () -> new Space(1L << 40, 1L << 40));
@@ -53,7 +54,7 @@ final class ManualIndex implements AutoCloseable {
             COLLECTION,
             Catalog.EMPTY,
             FieldTotals.of(COLLECTION, List.of()),
-            new BufferLimits(new BufferBudget(1 << 30), 1, () -> false));
+            new BufferLimits(new BufferBudget(1 << 30), 1, () -> searched));
     committer =
         new Committer(
             COLLECTION,
