@@ -57,6 +57,10 @@ Under the checker's load, with six nodes on four shared cores, three controllers
 
 We looked for a stall in the protocol, and found none. Through nine changes on real Ratis in one process, with the marks read every millisecond, the slowest read took 39 ms, against 49 ms before the first change. A command waited up to 233 ms, when the lead was handed on. The checker's partial answers go with a lack of cores: on four that others shared, 12% were partial during a change, and 9% just before it, while three spares' JVMs started. None of the 938 searches with 1.5 s was partial during it. That first answer's cause is inferred from this. So `PLANNED_WORK` fails a run for any write and for those searches, and `ChangingControllersTest` holds every search to 250 ms of simulated time.
 
+One run of that check failed in its rollout: just after the leader had stopped, writes stalled for 1.7 s, and four items of one bulk got 500. The machine was overloaded, and the cause was not found. A stopping leader has handed the lead on only since then.
+
+The read of the marks was timed beside release 0.5: three nodes each, by turns on four busy cores, in six rounds of 500 searches. The median of `control_reads_seconds` was 663 µs (484 to 1,111) against 632 (546 to 929), so no difference showed.
+
 Ratis gives up its sender to a newcomer that takes no entries, and makes another at each try. `Progress` took twenty of those for a log that cannot be read, and the leader reopened it every 16 s. A sender whose last call got no answer is no longer counted.
 
 The mutants are `read-keeps-former-voters`, `voters-change-at-once`, `readmission-asks-its-own-voters` and `spare-founds-on-empty-disks`.
