@@ -60,3 +60,22 @@ The coordinator sends the ranking with a smaller limit, so leaves and the wire d
 | The first copyset's real ranking as the pilot | It saves the pilot's search, and keeps its round. |
 | Send the floor after the ranking | A leaf with no queue has finished by then. |
 | Guess from a leaf's first segments | They are sorted by date, so they are no fair sample. |
+
+## The pilot's hits are kept
+
+On the yardstick search time is the limit, and a round trip is 3 ms of 250. So the trade above was the wrong way round for a busy cluster. A replay of one node's jobs, by turns, gave the cost of first jobs against lists of 9:
+
+| guess | cost |
+| --- | --- |
+| Lists of 6, 4 and 3, which would often be too short | 0.94, 0.885, 0.85 |
+| The archive's 81st hit as the floor, which a ninth of the shards can guess | 0.81 |
+| Its 45th, from about two ninths | 0.74 |
+| Its 20th, which nothing can guess | 0.65 |
+
+The old pilot lost much of that: its floor was the 160th hit, its shards were ranked twice, and it cut copysets into pieces. Now it asks whole leaves, for the real search, and the ranking asks only the shards that it left. By calculation a ninth, two ninths and a third all cost 0.81 to 0.83, so one leaf is asked, or as many as hold a twentieth.
+It runs from three leaves while the beat is on. An idle cluster still takes short lists, and one round.
+
+- **It must now wait for the marks,** since its hits are served. That costs a wide cluster about 4 ms. Running it beside the read, and keeping it if the marks had not changed, was not built: a mark can be set and cleared in between.
+- **Its slow shards need no hedge.** They are ranked with the rest, often within a job that goes anyway.
+- **The tick no longer waits for pilots,** which took a class away. With pilots charged to the pace, the ranking waited 3.5 ms for its tick in simulation, so they are not.
+- Where text is dear, as snippets are, a pilot is still thrown away, and is sent only from 16 leaves.

@@ -12,13 +12,13 @@ import quillstone.model.runtime.Beat;
  * queries a second with 16 relays, and at 12,400 without. Add them when {@link #relaysFor} asks for
  * any, or coordinators' networks are full. See journal/real-machines.md.
  *
- * <p>The pilot is off below {@code pilotLeaves}. Its floor saves a leaf a fifth to a half of a
- * ranking, but it costs a round and a search, and a few leaves save as much by short lists. Lower
- * the setting only to try the pilot on a small cluster. See journal/pilot.md.
+ * <p>Below {@code pilotLeaves} the pilot is off while there is no beat. Its floor saves a leaf a
+ * fifth to a half of a ranking, but it costs a round, which is most of an idle cluster's time.
+ * Lower the setting only to try the pilot on a small cluster. See journal/pilot.md.
  *
  * @param tickNanos the time between a busy node's messages to one copyset, or {@link #AUTOMATIC}
  * @param cellLeaves the most data nodes that one relay should send a query to
- * @param pilotLeaves a query that reaches this many data nodes first guesses a floor from a sample
+ * @param pilotLeaves a query that reaches this many data nodes guesses a floor even without a beat
  * @param beat on which this node takes its clients' requests
  */
 public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, Beat beat) {
