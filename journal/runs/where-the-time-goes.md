@@ -11,7 +11,7 @@ One run. The hosts stole 12% of the data machines' time, and 57% of one's.
 | | took | the limit | how the limit was counted |
 | --- | --- | --- | --- |
 | Loading 20 million | 195 s | 65 s | The processor time that the load used, on all 216 cores |
-| A query, in cores of the data machines | 7.7 ms, of which 6.1 search | 0.3 ms of memory traffic; about 3 ms for this ranker | The [prototype](../few-large-segments.md) touched 2,039 lines in 478 runs on a node: 27 segments, with all misses overlapped. The second is our ranker's time if it were told the last score in advance, in 9 jobs. |
+| A query, in cores of the data machines | 7.7 ms, of which 6.1 search | 0.16 ms of memory traffic; about 3 ms for this ranker | The [prototype](../few-large-segments.md) touched 2,039 lines in 478 runs of 2 million documents, which is 18 µs with its misses overlapped, for each of 9 leaves. The second is our ranker's time if it were told the last score in advance, in 9 jobs. |
 | A query, to its client | 119 ms typical, 210 for the slowest 1% | About 10 ms | Three round trips of 3 ms (client, marks, leaf) and one job |
 
 | phase | half had finished | 90% | the last | why the last were last |
