@@ -39,3 +39,7 @@ What that says to do:
 - **A seventh of the cores stood idle while a fifth of the queries were refused,** and while search threads waited two cores' worth to be run.
 - A coordinator's loop of searches took up to 75% of a core.
 - With a rack stopped 96.3% were good, and with two replicas killed 99.6%. The 84% of the run before belonged to its survivor's machine.
+
+## With the kept pilot, prices and a core for each search thread
+
+**The question.** Each of the three gained in a replay, a model or on four cores. Do they carry the yardstick to 25,000 in all five rows?
