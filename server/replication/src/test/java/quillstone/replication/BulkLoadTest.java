@@ -237,10 +237,11 @@ class BulkLoadTest {
   }
 
   @Test
-  void aLoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone() {
+  void besideSearchesALoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone() {
+    search(/* slow= */ false, SECONDS);
     holdPuts(true, C);
     var load = load("d", 1_000);
-    trio.world.runFor(10 * SECONDS);
+    search(/* slow= */ false, 10 * SECONDS);
     holdPuts(false, C);
 
     assertThat(trio.world.await(load)).hasOnlyElementsOfType(Outcome.Written.class);

@@ -75,6 +75,10 @@ final class LoadPacer {
     heldBack = true;
   }
 
+  synchronized boolean isBesideSearches(long nowNanos) {
+    return nowNanos - judgedNanos < UNSEARCHED_NANOS;
+  }
+
   /** How much of one window's time a write of this size takes up. */
   synchronized long nanosFor(int bytes, long nowNanos) {
     if (nowNanos - busyUntilNanos > IDLE_NANOS) {
@@ -82,7 +86,7 @@ final class LoadPacer {
       rise = FIRST_RISE;
     }
     long nanos =
-        nowNanos - judgedNanos >= UNSEARCHED_NANOS
+        !isBesideSearches(nowNanos)
             ? 0
             : Math.min(LONGEST_REST_NANOS, (long) (SECONDS.toNanos(1) * (bytes / bytesPerSecond)));
     busyUntilNanos = nowNanos + nanos;

@@ -29,6 +29,7 @@ final class Quorums {
   final Placement placement;
   final Exchanges exchanges;
   final Grace grace;
+  final Laggards laggards;
   final Marker marker;
   final LinkProbes probes;
   final ClaimReleases releases;
@@ -57,6 +58,7 @@ final class Quorums {
         new AcknowledgementNotices(
             loop, placement, exchanges, () -> hasFeature(FeatureVersion.SUCCESSION));
     this.grace = new Grace(loop, settings.graceNanos());
+    this.laggards = new Laggards(loop, placement, pacer);
     this.marker = new Marker(loop, controllers, meters);
     this.probes =
         new LinkProbes(loop, exchanges, placement, Protocols.PROBE, controllers::reportUnreached);

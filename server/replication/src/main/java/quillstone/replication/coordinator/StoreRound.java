@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand.MarkInView;
 import quillstone.model.cluster.NodeId;
@@ -44,7 +45,7 @@ final class StoreRound implements Exchanges.Listener {
 
   /**
    * How long it gets for the puts of a large call, from its last word that it has them queued. So a
-   * load goes at the pace of the slowest live replica, and leaves none unable to answer queries.
+   * load leaves no live replica unable to answer queries, but for the {@link Laggards}.
    */
   private static final long BULK_GRACE_NANOS = 3 * Reply.Queued.EVERY_NANOS;
 
@@ -122,6 +123,8 @@ final class StoreRound implements Exchanges.Listener {
   private final Map<Stamp, Set<NodeId>> unconfirmedBy = new HashMap<>();
   private final Map<Stamp, Map<NodeId, Reply.Overtaken>> overtaken = new HashMap<>();
   private long longGraceNanos;
+  private long majorityNanos;
+  private @Nullable NodeId outrun;
   private Loop.@Nullable Timer graceTimer;
   private boolean marking;
   private boolean ended;
@@ -145,7 +148,9 @@ final class StoreRound implements Exchanges.Listener {
         operation.giveUp();
       }
     }
-    var _ = quorums.exchanges.open(batch.group().members(), batch.scope(), this::request, this);
+    Group group = batch.group();
+    outrun = isOfALoad() ? quorums.laggards.outrunIn(group) : null;
+    var _ = quorums.exchanges.open(group.members(), outrun, batch.scope(), this::request, this);
   }
 
   private @Nullable Request request() {
@@ -183,6 +188,10 @@ final class StoreRound implements Exchanges.Listener {
       longGraceNanos = OVERTAKING_GRACE_NANOS;
     }
     heardFrom(from);
+    if (stored.size() <= MAJORITY) {
+      majorityNanos = quorums.loop.nanos() - startNanos;
+    }
+    notePace(from);
     if (stored.size() == REPLICAS) {
       if (marking && !ended) {
         quorums.grace.raced(from, /* markWon= */ false);
@@ -198,7 +207,14 @@ final class StoreRound implements Exchanges.Listener {
     heardFrom(from);
     if (kind == Kind.BULK_PUTS && graceTimer != null && !marking && !ended) {
       graceTimer.cancel();
+      notePace(from);
       awaitThird();
+    }
+  }
+
+  private void notePace(NodeId node) {
+    if (outrun == null && isOfALoad()) {
+      quorums.laggards.note(node, quorums.loop.nanos() - startNanos, majorityNanos);
     }
   }
 
@@ -253,6 +269,11 @@ final class StoreRound implements Exchanges.Listener {
             .filter(seat -> !stored.containsKey(seat.node()))
             .findFirst()
             .orElseThrow();
+    if (third.node().equals(outrun)
+        || (isOfALoad() && third.node().equals(quorums.laggards.outrunIn(batch.group())))) {
+      mark(third.node());
+      return;
+    }
     long leastNanos = longGraceNanos;
     for (Item item : batch.items()) {
       leastNanos = Math.min(leastNanos, item.operation.deadline().nanosUntil(LONG_GRACE_UNTIL));

@@ -150,9 +150,14 @@ final class VersionRound {
     exchanges.add(
         quorums.exchanges.open(
             batch.group().members(),
+            isOfALoad() ? quorums.laggards.outrunIn(batch.group()) : null,
             batch.scope(),
             () -> waiting.stream().allMatch(i -> batch.items().get(i).isDone()) ? null : request,
             listener));
+  }
+
+  private boolean isOfALoad() {
+    return intent == Intent.PUT && batch.items().stream().allMatch(Operation::isBulk);
   }
 
   private void versionsRead(NodeId from, VersionsRead reply) {

@@ -65,7 +65,18 @@ public final class Exchanges {
    */
   public Exchange open(
       List<NodeId> nodes, Scope scope, Supplier<@Nullable Request> request, Listener listener) {
+    return open(nodes, null, scope, request, listener);
+  }
+
+  /** The same, but one of the nodes is a spare, which is asked only once another has failed. */
+  public Exchange open(
+      List<NodeId> nodes,
+      @Nullable NodeId spare,
+      Scope scope,
+      Supplier<@Nullable Request> request,
+      Listener listener) {
     var exchange = new Exchange(nextId++, nodes, scope, request, listener);
+    exchange.spare = spare;
     open.put(exchange.id, exchange);
     exchange.sendToAll();
     return exchange;
@@ -129,6 +140,7 @@ public final class Exchanges {
     private final List<NodeId> queuedAt = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private @Nullable Exchange trailer;
+    private @Nullable NodeId spare;
     private boolean muted;
     private long patienceNanos;
     private long declinedPatienceNanos = DECLINED_PATIENCE_NANOS;
@@ -177,7 +189,9 @@ public final class Exchanges {
     }
 
     private List<NodeId> silent() {
-      return awaited.stream().filter(node -> !queuedAt.contains(node)).toList();
+      return awaited.stream()
+          .filter(node -> !queuedAt.contains(node) && !node.equals(spare))
+          .toList();
     }
 
     /**
@@ -185,7 +199,9 @@ public final class Exchanges {
      * it is asked for again only once a small one has overtaken it.
      */
     private void repeat(Request sent) {
-      silent().forEach(listener::onOverdue);
+      List<NodeId> overdue = silent();
+      overdue.forEach(listener::onOverdue);
+      spare = overdue.isEmpty() ? spare : null;
       Request small = Protocols.trailerOf(sent);
       if (small == null) {
         sendToAll();
