@@ -10,11 +10,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import quillstone.control.Founding;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
@@ -38,6 +40,18 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class Layout {
   private static final int NODES_PER_CELL = 48;
+
+  /**
+   * With one copyset, the slowest three machines set the cluster's rate. With three, each has six
+   * peers to take its load, for an eighth more work. See journal/runs/yardstick.md.
+   */
+  private static final int NODES_FOR_THREE_COPYSETS = 9;
+
+  /**
+   * Every query waits for every copyset. With more than 200, too many messages are needed, and some
+   * three replicas are too often away together. See journal/a-thousand-machines.md.
+   */
+  private static final int NODES_FOR_ONE_AGAIN = 200;
 
   private final List<List<Member>> racks;
   private final Map<NodeId, Integer> load = new HashMap<>();
@@ -63,9 +77,16 @@ public final class Layout {
    * part of, and one node over a multiple of three would make all overlap. So it is first cut into
    * cells, and each places a range of the shards by itself.
    */
-  public static List<Copyset> place(int shardCount, List<Member> nodes, int copysetsPerNode) {
+  public static List<Copyset> place(int shardCount, List<Member> nodes, int copysets) {
+    int copysetsPerNode = copysetsPerNode(copysets, nodes.size());
     if (nodes.size() < REPLICAS) {
       throw new IllegalArgumentException("three replicas cannot fit " + nodes.size() + " nodes");
+    }
+    if (copysetsPerNode == REPLICAS && nodes.size() % REPLICAS != 0) {
+      Optional<List<Copyset>> equal = EqualCopysets.place(shardCount, nodes);
+      if (equal.isPresent()) {
+        return equal.get();
+      }
     }
     var placed = new ArrayList<Copyset>();
     int nodesDone = 0;
@@ -77,6 +98,14 @@ public final class Layout {
       placed.addAll(new Layout(cell).placeRange(from, to - from, copysetsPerNode));
     }
     return placed;
+  }
+
+  /** What the setting comes to among so many nodes. */
+  static int copysetsPerNode(int setting, int nodes) {
+    if (setting != Founding.AUTOMATIC) {
+      return setting;
+    }
+    return nodes < NODES_FOR_THREE_COPYSETS || nodes >= NODES_FOR_ONE_AGAIN ? 1 : 3;
   }
 
   /** How many replicas each node would hold in a first placement. */

@@ -28,6 +28,8 @@ final class NodeQuotas {
   private final ControlSettings settings;
   private final Map<NodeId, Integer> shares;
   private final List<NodeId> targets;
+  private final List<Member> holders;
+  private final int copysetsPerNode;
   private final int racks;
   private final Absentees absentees;
 
@@ -36,18 +38,20 @@ final class NodeQuotas {
       ToLongFunction<NodeId> silentNanos,
       ToLongBiFunction<NodeId, NodeId> unansweredNanos,
       ControlSettings settings,
-      PlacementSettings placement) {
+      PlacementSettings placement,
+      int copysets) {
     this.unansweredNanos = unansweredNanos;
     this.roster = ledger.roster();
     this.silentNanos = silentNanos;
     this.settings = settings;
     absentees = new Absentees(ledger, silentNanos, this::isAlive, placement);
-    List<Member> holders =
+    holders =
         roster.values().stream().map(Enrolment::member).filter(m -> shouldHold(m.id())).toList();
     shares =
         holders.size() < REPLICAS
             ? Map.of()
             : Layout.shares(ledger.catalog().shards().size(), holders);
+    copysetsPerNode = Layout.copysetsPerNode(copysets, holders.size());
     targets = holders.stream().map(Member::id).filter(this::isAlive).toList();
     racks = countRacks(targets);
   }
@@ -108,7 +112,29 @@ final class NodeQuotas {
 
   /** How far from its share a node may be before that is worth a move, and a copyset more. */
   int slack(NodeId node) {
-    return share(node) / 10;
+    return slackOf(share(node));
+  }
+
+  static int slackOf(int share) {
+    return share / 10;
+  }
+
+  /** Whether a node's load should be spread over several copysets. */
+  boolean spreads() {
+    return copysetsPerNode > 1;
+  }
+
+  /** How many more shards these nodes may share, so that each stays in enough other copysets. */
+  int roomInCopyset(List<NodeId> members, int shards) {
+    int share = members.stream().mapToInt(this::share).max().orElse(0);
+    return spreads() ? Math.ceilDiv(5 * share, 4 * copysetsPerNode) - shards : Integer.MAX_VALUE;
+  }
+
+  /** Whether so many copysets are more than are wanted, and than a first placement would have. */
+  boolean areTooMany(int copysets, int shards) {
+    return holders.size() >= REPLICAS
+        && REPLICAS * copysets > copysetsPerNode * holders.size()
+        && copysets > Layout.place(shards, holders, copysetsPerNode).size();
   }
 
   int countRacks(List<NodeId> nodes) {

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import quillstone.control.ControlSettings;
+import quillstone.control.Founding;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.control.shards.ShardCommand.CancelMove;
@@ -26,15 +27,16 @@ import quillstone.control.status.Vitals;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionEntry;
 
 /**
  * Chooses the next moves. It keeps nothing between rounds, so any leader carries on from the ledger
  * alone. In order of urgency, it moves replicas off lost nodes, off draining nodes, out of racks
- * that hold a shard twice, and from nodes above their share to nodes below it. {@link Absentees}
- * and {@link DiskRoom} hold some of that back. It only proposes: the ledger's rules, and the nodes,
- * make each move safe.
+ * that hold a shard twice, and from nodes above their share to nodes below it. Last, it merges
+ * small copysets. {@link Absentees} and {@link DiskRoom} hold some of that back. It only proposes:
+ * the ledger's rules, and the nodes, make each move safe.
  */
 public final class Planner {
   /**
@@ -89,22 +91,26 @@ public final class Planner {
    * Plans one round.
    *
    * @param unansweredNanos for how long a node has said that a peer does not answer it
+   * @param copysets how many a node should be in, as {@link Founding} has it
    */
   public static Plan plan(
       Ledger ledger,
       ToLongFunction<NodeId> silentNanos,
       ToLongBiFunction<NodeId, NodeId> unansweredNanos,
       Function<NodeId, Vitals> vitals,
-      ControlSettings settings) {
+      ControlSettings settings,
+      int copysets) {
     List<Group> groups = ledger.groups().list();
     var placement = PlacementSettings.of(ledger.settings(), settings);
-    var census = new NodeQuotas(ledger, silentNanos, unansweredNanos, settings, placement);
+    var census =
+        new NodeQuotas(ledger, silentNanos, unansweredNanos, settings, placement, copysets);
     var planner = new Planner(ledger, census, new DiskRoom(groups, vitals), placement);
     groups.forEach(planner::cancelIfHopeless);
     groups.forEach(planner::rebuild);
     groups.forEach(planner::drain);
     groups.forEach(planner::spreadOverRacks);
     planner.balance();
+    planner.mergeCopysets();
     planner.forgetTheDeparted();
     return new Plan(
         planner.commands,
@@ -254,13 +260,15 @@ public final class Planner {
   }
 
   /**
-   * Takes from where it makes no new copyset, or else from the smallest one, which it may take over
-   * whole. It waits if that one is moving, so three new nodes follow one another into one copyset.
+   * Takes from where it makes no new copyset and none too large, or else from one that is too
+   * large, or from the smallest, which it may take over whole. It waits if that one is moving, so
+   * three new nodes follow one another into one copyset.
    */
   private void fill(NodeId to, List<Offer> offers) {
     Comparator<Offer> preference =
-        Comparator.<Offer, Boolean>comparing(
-                offer -> makesNoCopyset(offer.members, offer.donor, to))
+        Comparator.<Offer, Boolean>comparing(offer -> roomAfter(offer, to) > 0)
+            .thenComparing(offer -> makesNoCopyset(offer.members, offer.donor, to))
+            .thenComparing(offer -> roomIn(offer.members) < 0)
             .thenComparingInt(offer -> -picture.copysetSize(offer.members))
             .thenComparing(offer -> isWhole(offer.group) && isFree(offer.group))
             .thenComparingInt(offer -> excess(offer.donor));
@@ -281,7 +289,44 @@ public final class Planner {
         || (surplus <= census.slack(offer.donor) && deficit <= census.slack(to))) {
       return 0;
     }
-    return Math.min(Math.min(surplus, deficit), (picture.load(offer.donor) - picture.load(to)) / 2);
+    int even = (picture.load(offer.donor) - picture.load(to)) / 2;
+    int room = roomAfter(offer, to);
+    return Math.min(Math.min(surplus, deficit), room > 0 ? Math.min(room, even) : even);
+  }
+
+  private int roomAfter(Offer offer, NodeId to) {
+    return roomIn(PlannedPlacement.replaced(offer.members, offer.donor, to));
+  }
+
+  private int roomIn(List<NodeId> members) {
+    return census.roomInCopyset(members, picture.copysetSize(members));
+  }
+
+  /** One move at a time, and only while all is well. */
+  private void mergeCopysets() {
+    List<Group> groups = ledger.groups().list();
+    if (!census.spreads()
+        || !commands.isEmpty()
+        || ledger.featureVersion() < FeatureVersion.ROLLOUTS
+        || !groups.stream().allMatch(this::isWhole)
+        || !groups.stream()
+            .allMatch(group -> group.members().stream().allMatch(census::shouldHold))) {
+      return;
+    }
+    List<Copyset> copysets = ledger.groups().copysets();
+    if (census.areTooMany(copysets.size(), ledger.catalog().shards().size())) {
+      new CopysetMerger(census, picture)
+          .next(copysets, settings.shardsPerMove())
+          .filter(move -> groups.stream().allMatch(group -> allows(group, move)))
+          .ifPresent(move -> commands.add(new Command.OnShards(move)));
+    }
+  }
+
+  private boolean allows(Group group, BeginMove move) {
+    return !group.shards().intersects(move.shards())
+        || (!absentees.isHeld(move.to())
+            && !census.isCutOff(move.to(), group, move.from())
+            && disks.replicasThatFit(group, move.to()) >= move.shards().size());
   }
 
   private boolean keepsItsRacks(Offer offer, NodeId to) {

@@ -124,7 +124,8 @@ public final class Caretaker {
               attendance::silentNanos,
               attendance::unansweredNanos,
               attendance::vitalsOf,
-              settings);
+              settings,
+              founding.copysetsPerNode());
       for (Command command : plan.commands()) {
         LOG.info("Planned: {}", command);
         propose.accept(command);

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.Founding;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -53,6 +54,22 @@ class LayoutTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest(name = "{0} nodes")
+  @ValueSource(ints = {11, 28, 29, 50, 100, 101, 199})
+  void byDefaultANodeIsInThreeCopysetsWhateverTheirNumber(int count) {
+    List<Copyset> copysets = Layout.place(1000, dataNodes(count, 9), Founding.AUTOMATIC);
+
+    assertThat(copysets).hasSizeBetween(count - 1, count);
+    assertThat(ShardSet.unionOf(copysets, Copyset::shards)).isEqualTo(ShardSet.range(0, 1000));
+    assertThat(copysets.stream().mapToInt(copyset -> copyset.shards().size()).sum())
+        .isEqualTo(1000);
+  }
+
+  @Test
+  void byDefaultAVeryLargeClusterHasOneCopysetANode() {
+    assertThat(Layout.place(1000, dataNodes(927, 10), Founding.AUTOMATIC)).hasSize(309);
   }
 
   @Test

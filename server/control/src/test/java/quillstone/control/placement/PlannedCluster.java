@@ -31,6 +31,7 @@ final class PlannedCluster {
   private final Map<NodeId, Long> boots = new HashMap<>();
   private final Map<NodeId, Long> cutOffNanos = new HashMap<>();
   private final Map<NodeId, Integer> capacities = new HashMap<>();
+  private final int copysets;
   private Ledger ledger;
   private int replicasMoved;
 
@@ -39,6 +40,7 @@ final class PlannedCluster {
   }
 
   PlannedCluster(int shards, List<Member> nodes, int copysetsPerNode) {
+    copysets = copysetsPerNode;
     var collection = new CollectionSpec("archive", shards, Mapping.DEFAULT);
     ledger =
         Ledger.of(
@@ -114,7 +116,8 @@ final class PlannedCluster {
         node -> silentNanos.getOrDefault(node, 0L),
         (node, _) -> cutOffNanos.getOrDefault(node, 0L),
         this::vitalsOf,
-        SETTINGS);
+        SETTINGS,
+        copysets);
   }
 
   /** Runs rounds until nothing moves, and returns how many that took. */
@@ -141,6 +144,10 @@ final class PlannedCluster {
 
   int copysets() {
     return ledger.groups().copysets().size();
+  }
+
+  long copysetsOf(NodeId node) {
+    return ledger.groups().copysets().stream().filter(set -> set.nodes().contains(node)).count();
   }
 
   int replicasMoved() {

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.control.Founding;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
@@ -106,6 +107,53 @@ class PlannerTest {
     IntStream.rangeClosed(1, 9).forEach(n -> assertThat(cluster.load(node(n))).isBetween(300, 367));
     assertThat(cluster.replicasMoved()).isLessThanOrEqualTo(1000);
     assertThat(cluster.copysets()).isEqualTo(3);
+  }
+
+  @Test
+  void aClusterThatGrowsLargeGetsThreeCopysetsANode() {
+    var cluster = new PlannedCluster(1000, dataNodes(6, 3), Founding.AUTOMATIC);
+    dataNodes(9, 3).subList(6, 9).forEach(cluster::add);
+    cluster.settle();
+
+    IntStream.rangeClosed(1, 9).forEach(n -> assertThat(cluster.copysetsOf(node(n))).isEqualTo(3));
+  }
+
+  @Test
+  void aNewcomersManySmallCopysetsAreMerged() {
+    var cluster = new PlannedCluster(1000, dataNodes(27, 9), Founding.AUTOMATIC);
+    cluster.add(member(28, 1, Role.DATA));
+    cluster.settle();
+
+    assertThat(cluster.copysetsOf(node(28))).isLessThan(9);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewSeeds")
+  void lossesAndArrivalsLeaveAboutThreeCopysetsANode(long seed) {
+    var random = new SplittableRandom(seed);
+    int racks = random.nextInt(4, 10);
+    var live = new ArrayList<>(dataNodes(random.nextInt(14, 22), racks));
+    var cluster = new PlannedCluster(600, live, Founding.AUTOMATIC);
+    for (int step = 0; step < 12; step++) {
+      if (step % 2 == 0) {
+        cluster.lose(live.remove(random.nextInt(live.size())).id());
+      } else {
+        live.add(member(100 + step, random.nextInt(racks) + 1, Role.DATA));
+        cluster.add(live.getLast());
+      }
+      cluster.settle();
+    }
+
+    assertThat(cluster.fewestRacks()).isEqualTo(3);
+    assertThat(3.0 * cluster.copysets() / live.size()).isBetween(2.5, 4.7);
+    Layout.shares(600, live)
+        .forEach(
+            (node, share) ->
+                assertThat(cluster.load(node)).isBetween(share * 3 / 4, share * 5 / 4));
+  }
+
+  static LongStream fewSeeds() {
+    return LongStream.range(0, 8);
   }
 
   @Test
