@@ -55,3 +55,24 @@ Sending every node the log would make marks cost nodes times marks. A delta hold
 value of the groups that changed, and a data node gets only its own. Two costs do grow faster than
 the nodes, because any node may relay and so needs the whole map: each node fetches it once at its
 start (47 MB for all 1,000), and each move is told to all (16 MB in the 8 s after a rack was lost).
+
+## Three copysets, kept
+
+Three copysets a node held only at the founding, and only for a multiple of three nodes: 100 nodes got 300 copysets, nine each. A newcomer then took four shards from each of 24 donors.
+Each cell is the mean and the most copysets of a node, from the real planner with 1,000 shards in nine racks, and then the replicas that it moved.
+
+| nodes | before | after |
+| --- | --- | --- |
+| 100, new | 9 | 3, 3 |
+| 27, and one more | 5.5, 24; 98 | 3.6, 7; 179 |
+| 27, and nine more one by one | 6.3, 24; 798 | 4.9, 17; 1,429 |
+| 27, less nine one by one | 6.7, 9; 1,318 | 4.2, 5; 1,643 |
+| 27, with 20 lost and replaced | 8.8, 19; 4,302 | 4.0, 6; 6,615 |
+| From 3 to 27 by threes, in three racks | 1.8, 4; 5,298 | 3.6, 6; 5,570 |
+
+- `EqualCopysets` founds any number of nodes with three each. Three unequal racks allow no such layout, and keep the fold's four to seven.
+- A receiver fills no copyset past five twelfths of a node's share, and takes first from those that are larger. So a small cluster that grows gets three.
+- `CopysetMerger` moves one small copyset at a time into another, while all nodes stay within their 10%. It stops where no such move is left, which is why the figures are above three: up to 5.3 in eight random histories. The price is up to four fifths more copying after a change.
+
+Letting a donor go below its share, for larger pieces, helped one history and hurt the next (3.8 against 4.9, and 4.8 against 4.3), and was left out.
+A target layout that the planner moves toward would be exact, but it would have to be stored, or stay the same while half reached. It was not built.

@@ -145,7 +145,7 @@ class PlannerTest {
     }
 
     assertThat(cluster.fewestRacks()).isEqualTo(3);
-    assertThat(3.0 * cluster.copysets() / live.size()).isBetween(2.5, 4.7);
+    assertThat(3.0 * cluster.copysets() / live.size()).isBetween(2.5, 5.5);
     Layout.shares(600, live)
         .forEach(
             (node, share) ->
