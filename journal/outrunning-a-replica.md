@@ -29,8 +29,6 @@ Beside searches nothing is outrun, since a marked replica's share of them falls 
 
 In `OutrunTest`, one replica takes 200 ms for each step of its index. A load that would take 20 s at its pace takes under 6.
 
-REAL
-
 ## What it does not do
 
 The starved replica has no less to index, so the cluster is green no sooner, and has two copies of the latest documents until then. Two starved replicas of one copyset still set the pace.
