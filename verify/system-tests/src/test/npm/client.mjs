@@ -55,8 +55,8 @@ assert.equal((await client.count({ index, timeout, body: { query } })).body.coun
 const many = await client.msearch({ body: [{ index }, { query, size: 3, timeout }] });
 assert.equal(many.body.responses[0].hits.hits.length, 3);
 await assert.rejects(
-  client.search({ index, body: { query: { percolate: { title: "docket" } } } }),
-  /unsupported query \[percolate]/,
+  client.search({ index, body: { query: { has_child: { title: "docket" } } } }),
+  /unsupported query \[has_child]/,
 );
 
 // An index of its own, with no mapping.

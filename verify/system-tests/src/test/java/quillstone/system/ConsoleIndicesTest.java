@@ -127,6 +127,7 @@ class ConsoleIndicesTest extends InBrowser {
     admin("DELETE /unlike-2", "");
     browser.get(browser.getCurrentUrl().replaceFirst("\\?.*", "?index=unlike-2&receipt=2"));
     await(() -> texts("#found-receipt dd").contains("sealed"));
+    admin("DELETE /unlike-1", "");
   }
 
   @Test
@@ -136,6 +137,7 @@ class ConsoleIndicesTest extends InBrowser {
     open("desk", "?index=window&q=petrel", 1);
 
     assertThat(text("body")).doesNotContain("Take down", "Receipts");
+    admin("DELETE /behind", "");
   }
 
   @Test

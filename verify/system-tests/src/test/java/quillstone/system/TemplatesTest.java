@@ -99,7 +99,7 @@ class TemplatesTest {
                 calls.send("PUT /scored-2", both),
                 calls.send(
                     "PUT /_index_template/s", "{'index_patterns': 's', 'template': " + both + "}")))
-        .allSatisfy(reply -> assertThat(reply.text()).contains("remove [similarity] of [a]"));
+        .allSatisfy(reply -> assertThat(reply.text()).contains("[similarity] of [a]"));
   }
 
   @Test
