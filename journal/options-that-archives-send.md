@@ -12,7 +12,7 @@ Each of these was a 400 for some real archive's mapping or request. None touches
 | A field's own BM25 | `Mapping.k1(field)` and `b(field)`. Impacts were already by field. | |
 | The high-level Java client | A search with `ignore_throttled`, which that client always sends and no release took, gets hits with no `_shard`. | `[index][n]` would break programs that read the manual's number. The client's `User-Agent` is that of the newer one. |
 
-**Beside OpenSearch 3.9,** on 300 random documents: 400 random trees of `function_score`, `boosting`, `bool` and `dis_max` over such fields, 60 blended sorts with facets of a path's parts, and 10 scrolls of two indices. At first six trees differed, since a boost multiplies a `boosting`'s result, while it goes down into a `function_score`'s query.
+**Beside OpenSearch 3.9,** on 300 random documents: 400 random trees of `function_score`, `boosting`, `bool` and `dis_max` over such fields, 60 blended sorts with facets of a path's parts, and 10 scrolls of two indices. At first six trees differed, since a boost multiplies a `boosting`'s result, while it goes down into a `function_score`'s query. None differs now.
 
 **What the seeded test found.** A part that was scored from within the scoring of a window overwrote the thread's batch, and hits of the write buffer were lost.
 

@@ -14,4 +14,6 @@
 
 **Wrong guesses.** That a clause which matches nothing could be taken to need nothing: a lenient search of all fields has one for each date and number, so every such search was a candidate. And a range with `now` that is empty at the put would have dropped out of its query, so dates are read as opaque there.
 
+**Figures.** 100,000 query strings of two or three words, phrases, case names and prefixes from real text, over two fields under a court site's analyzers. Three nodes of 900 MB and the client had four cores of a busy machine. In five rounds of 60 opinions, the median took 20 to 37 ms, and the 90th percentile 97 to 252. So **long opinions miss the target.** They match up to 5,454 searches, each of which is parsed and run. In an earlier profile of a node, a quarter of the samples were parsing and a quarter the shards' look-up of keys. A seventh went on prefixes, since a buffer made for loading has no index of them, so the ordinary one is now used.
+
 **Left out.** A match scores 1, and not as its search would. No parsed search is cached, since that would outlive a takedown. OpenSearch's percolator is not on Maven Central, so the answers were compared only with searches of an index of the same documents (`PercolationTest`).

@@ -29,3 +29,5 @@ The seeded test ruled out `icu_tokenizer` for a text with any script but Latin: 
 | --- | --- | --- |
 | A page of 20 with a total, a facet and snippets | 19.6 ms, 67 a second | 13.1 ms, 136 a second |
 | One hit with 900 page fields | 76 to 88 ms | 25 to 31 ms |
+
+With new queries each time, at the default deadline, on a busy machine and in the fourth round after the load: OpenSearch took 17.9 ms and served 85 a second, and Quillstone 13.9 ms and 86. The 90th percentiles were 29 and **37 ms**. In the first round, 13 of some 230 pages were refused or partial.
