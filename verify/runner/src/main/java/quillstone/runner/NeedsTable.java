@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** The lines of {@code needs.txt}. A class without one needs what its module's line says. */
 final class NeedsTable {
   private static final Pattern LINE =
-      Pattern.compile("(\\S+) +([1-9]\\d*) +([1-9]\\d*)((?: +(?:quick|warm|alone))*)");
+      Pattern.compile("(\\S+) +([1-9]\\d*) +([1-9]\\d*)((?: +(?:quick|warm|launched|alone))*)");
   private static final Needs ORDINARY = new Needs(2, 1, Set.of());
 
   private final Map<String, Needs> byName = new TreeMap<>();
@@ -53,6 +53,16 @@ final class NeedsTable {
   }
 
   Needs of(TestClass test) {
-    return byName.getOrDefault(test.label(), of(test.moduleName()));
+    Needs usual = of(test.moduleName());
+    return byName.getOrDefault(
+        test.label(), test.runsByDefault() ? usual.inOnePart() : usual.forMeasuring());
+  }
+
+  /** A system test keeps its ports until its JVM ends. */
+  boolean mayShareAJvm(TestClass test) {
+    return test.runsByDefault()
+        && !test.needsPackagedProgram()
+        && !byName.containsKey(test.label())
+        && methodsApart(test).isEmpty();
   }
 }

@@ -32,18 +32,19 @@ final class Runner {
       System.exit(2);
       return;
     }
-    var build = new Build(home, selection);
-    Tally total = build.compile() ? run(build, home) : Tally.ONE_FAILED;
+    Tally total = new Build(home, selection).compile() ? run(selection, home) : Tally.ONE_FAILED;
     System.out.println(
         "It took " + Duration.ofNanos(System.nanoTime() - start).toSeconds() + " s.");
     System.out.println(total);
     System.exit(total.failed() == 0 ? 0 : 1);
   }
 
-  private static Tally run(Build build, Path home)
+  private static Tally run(Selection selection, Path home)
       throws IOException, InterruptedException, ExecutionException {
-    var costs = new CostTable(Files.readAllLines(home.resolve(Build.RUNNER).resolve("costs.txt")));
-    List<Job> jobs = build.jobs(costs);
+    Path tables = home.resolve(Build.RUNNER);
+    var needs = new NeedsTable(Files.readAllLines(tables.resolve("needs.txt")));
+    var costs = new CostTable(Files.readAllLines(tables.resolve("costs.txt")));
+    List<Job> jobs = new JobPlanner(home, selection, needs, costs).jobs();
     Path logs = home.resolve("target/test-logs");
     // Short, because Chromium's sockets go here, and a socket's path has at most 107 bytes.
     Path scratch = Files.createTempDirectory("qs");

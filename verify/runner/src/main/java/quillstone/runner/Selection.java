@@ -4,13 +4,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What the command line asks for.
  *
+ * @param modules those whose tests are all asked for, by their folders
  * @param jvmOptions those such as {@code -Dseeds=3}, which go to each test's JVM
  */
-record Selection(List<Tests> tests, List<Check> checks, List<String> jvmOptions) {
+record Selection(
+    List<Tests> tests, Set<String> modules, List<Check> checks, List<String> jvmOptions) {
   /**
    * Some methods of a class.
    *
@@ -46,7 +50,14 @@ record Selection(List<Tests> tests, List<Check> checks, List<String> jvmOptions)
           .forEach(source -> tests.put(source, new Tests(source, Tests.ALL)));
       checks.addAll(Check.ALL);
     }
-    return new Selection(List.copyOf(tests.values()), List.copyOf(checks), jvmOptions);
+    var modules = new TreeSet<String>();
+    tests.keySet().forEach(source -> modules.add(source.module()));
+    classes.stream()
+        .filter(
+            source ->
+                source.runsByDefault() && !new Tests(source, Tests.ALL).equals(tests.get(source)))
+        .forEach(source -> modules.remove(source.module()));
+    return new Selection(List.copyOf(tests.values()), modules, List.copyOf(checks), jvmOptions);
   }
 
   private static List<Tests> testsNamed(String argument, List<TestClass> classes) {

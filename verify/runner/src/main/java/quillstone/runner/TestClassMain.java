@@ -4,6 +4,7 @@ import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -20,35 +21,43 @@ import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 import org.junit.platform.launcher.listeners.TestExecutionSummary;
 
-/** The JVM of one job. It runs a part of a test class, and leaves the {@link Tally}. */
+/**
+ * The JVM of one job. It runs a part of a test class, or several classes in turn, and leaves the
+ * {@link Tally}.
+ */
 final class TestClassMain {
   private static final int LINES_OF_A_TRACE = 15;
 
   private TestClassMain() {}
 
-  /** Takes the class, patterns for its methods, the part from 0, and the number of parts. */
+  /** Takes the classes, patterns for their methods, the part from 0, and the number of parts. */
   static void main(String[] arguments) throws IOException {
+    var failures = new StringWriter();
+    Tally tally = Tally.NONE;
+    for (String name : arguments[0].split(",", -1)) {
+      var part =
+          new Part(arguments[1], Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+      tally = tally.plus(run(name, part, new PrintWriter(failures)));
+    }
+    System.out.print(failures); // The runner shows the end of the log.
+    Files.writeString(Path.of(System.getProperty("java.io.tmpdir"), Job.TALLY), tally.toString());
+    System.exit(0); // A test may have left threads running.
+  }
+
+  private static Tally run(String name, Part part, PrintWriter failures) {
     var listener = new SummaryGeneratingListener();
-    var part =
-        new Part(arguments[1], Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
     LauncherFactory.create()
         .execute(
             LauncherDiscoveryRequestBuilder.request()
-                .selectors(selectClass(arguments[0]))
+                .selectors(selectClass(name))
                 .filters(part)
                 .build(),
             listener,
             new ProgressPrinter());
-    TestExecutionSummary summary = listener.getSummary();
-    summary.printFailuresTo(
-        new PrintWriter(System.out, true, System.out.charset()), LINES_OF_A_TRACE);
-    Tally tally = tallyOf(summary);
-    for (String pattern : part.unmatched) {
-      System.out.println("No test of " + arguments[0] + " matches " + pattern + ".");
-      tally = tally.plus(Tally.ONE_FAILED);
-    }
-    Files.writeString(Path.of(System.getProperty("java.io.tmpdir"), Job.TALLY), tally.toString());
-    System.exit(0); // A test may have left threads running.
+    listener.getSummary().printFailuresTo(failures, LINES_OF_A_TRACE);
+    part.unmatched.forEach(
+        pattern -> failures.printf("No test of %s matches %s.%n", name, pattern));
+    return tallyOf(listener.getSummary()).plus(new Tally(0, part.unmatched.size(), 0));
   }
 
   private static Tally tallyOf(TestExecutionSummary summary) {

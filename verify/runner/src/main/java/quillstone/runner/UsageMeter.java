@@ -1,5 +1,6 @@
 package quillstone.runner;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Samples what each job's processes use. Linux's own sums would leave out the nodes, which outlive
@@ -32,14 +34,19 @@ final class UsageMeter {
   /** Only one thread may call it. */
   void sample(Set<Usage> running) {
     var now = new HashMap<Long, Reading>();
-    for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
-      read(process.pid())
+    for (long pid : allPids()) {
+      Reading before = last.get(pid);
+      if (before != null && !owners.containsKey(pid)) {
+        now.put(pid, before); // Linux adds up all of a process's threads for each reading.
+        continue;
+      }
+      read(pid)
           .ifPresent(
               reading -> {
-                now.put(process.pid(), reading);
-                if (!last.containsKey(process.pid())) {
-                  ownerOfNew(process, reading, running)
-                      .ifPresent(usage -> owners.putIfAbsent(process.pid(), usage));
+                now.put(pid, reading);
+                if (before == null) {
+                  ownerOfNew(pid, reading, running)
+                      .ifPresent(usage -> owners.putIfAbsent(pid, usage));
                 }
               });
     }
@@ -63,13 +70,25 @@ final class UsageMeter {
   }
 
   /** Parents mostly come first, since the processes are listed by their ids. */
-  private Optional<Usage> ownerOfNew(ProcessHandle process, Reading reading, Set<Usage> running) {
+  private Optional<Usage> ownerOfNew(long pid, Reading reading, Set<Usage> running) {
     return Optional.ofNullable(owners.get(reading.parent()))
         .or(
             () ->
-                running.stream()
-                    .filter(usage -> JobProcess.uses(process, usage.folder()))
-                    .findAny());
+                ProcessHandle.of(pid)
+                    .flatMap(
+                        process ->
+                            running.stream()
+                                .filter(usage -> JobProcess.uses(process, usage.folder()))
+                                .findAny()));
+  }
+
+  /** {@link ProcessHandle#allProcesses} would take a reading of each. */
+  private static long[] allPids() {
+    return Stream.ofNullable(new File("/proc").list())
+        .flatMap(Stream::of)
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .mapToLong(Long::parseLong)
+        .toArray();
   }
 
   private static Optional<Reading> read(long pid) {
