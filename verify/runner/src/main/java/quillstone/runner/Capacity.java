@@ -3,7 +3,7 @@ package quillstone.runner;
 import java.util.Collection;
 
 /** Decides whether one more job may share the machine's cores with those that run. */
-record Capacity(int cores, long megabytes) {
+record Capacity(double cores, long megabytes) {
   /** A cluster's nodes are not busy before its test's JVM and its command have started. */
   private static final int STARTING_SECONDS = 3;
 
@@ -16,6 +16,10 @@ record Capacity(int cores, long megabytes) {
     double loadToCome() {
       return seconds < STARTING_SECONDS ? Math.max(load, job.needs().cores()) : load;
     }
+  }
+
+  Capacity less(double stolenCores) {
+    return new Capacity(cores - stolenCores, megabytes);
   }
 
   /**

@@ -26,6 +26,7 @@ final class JobScheduler {
 
   private final CorePool pool;
   private final Capacity capacity;
+  private final StolenCores stolen;
   private final Path logs;
   private final Path scratch;
   private final Duration limit;
@@ -43,6 +44,7 @@ final class JobScheduler {
     this.pool = pool;
     // The rest is for the files that the jobs read and write, and for other programs.
     this.capacity = new Capacity(pool.all().size(), (CorePool.memoryBytes() >> 20) * 3 / 4);
+    this.stolen = new StolenCores(pool.all());
     this.logs = logs;
     this.scratch = scratch;
     this.limit = limit;
@@ -53,7 +55,7 @@ final class JobScheduler {
   List<Outcome> run(List<Job> jobs) throws InterruptedException, ExecutionException {
     List<Job> sorted = jobs.stream().sorted(LONGEST_FIRST).toList();
     for (Job job : sorted.stream().filter(job -> !job.needs().alone()).toList()) {
-      while (closed || !capacity.hasRoomFor(job, loads())) {
+      while (closed || !capacity.less(stolen.ofLate()).hasRoomFor(job, loads())) {
         tick();
       }
       start(job, pool.all(), List.of());

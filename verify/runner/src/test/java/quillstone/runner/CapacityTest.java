@@ -25,6 +25,20 @@ class CapacityTest {
   }
 
   @Test
+  void coresThatTheHostTakesAreNoRoom() {
+    List<String> stat =
+        List.of(
+            "cpu  900 0 90 900 9 3 30 300 0 0",
+            "cpu1 300 0 30 300 3 1 10 100 0 0",
+            "cpu10 600 0 60 600 6 2 20 200 0 0",
+            "intr 5 0");
+    assertThat(StolenCores.ticksIn(stat, List.of(0, 1))).isEqualTo(111);
+
+    assertThat(EIGHT_CORES.hasRoomFor(WAITER, running(1, WAITER, 60, 3))).isTrue();
+    assertThat(EIGHT_CORES.less(1.5).hasRoomFor(WAITER, running(1, WAITER, 60, 3))).isFalse();
+  }
+
+  @Test
   void theJobsFitInMemory() {
     assertThat(EIGHT_CORES.hasRoomFor(WAITER, running(10, WAITER, 60, 0))).isFalse();
   }
