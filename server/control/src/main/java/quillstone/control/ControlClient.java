@@ -448,7 +448,7 @@ public final class ControlClient implements Controllers {
 
   private void keepCatalog() {
     if (self.has(Role.DATA) && copy.featureVersion() >= FeatureVersion.KEPT_CATALOG) {
-      catalogFile.keep(KeptState.of(copy.state()));
+      catalogFile.keepPartOf(copy.state());
     }
   }
 

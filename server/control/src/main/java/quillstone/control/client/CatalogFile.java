@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Position;
 import quillstone.control.log.StoredFormat;
+import quillstone.control.state.ClusterState;
 import quillstone.control.state.KeptState;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
@@ -21,6 +22,8 @@ import quillstone.model.wire.Codec;
  */
 public final class CatalogFile {
   private record Waiter(Position position, Runnable onKept) {}
+
+  private record Part(ClusterState whole, KeptState kept) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
   private static final String NAME = "catalog";
@@ -46,6 +49,7 @@ public final class CatalogFile {
   /** That of the latest that was given. */
   private KeptState.@Nullable Stamp taken;
 
+  private @Nullable Part lastPart;
   private Position keptThrough = Position.START;
   private boolean busy;
 
@@ -83,6 +87,15 @@ public final class CatalogFile {
   /** Null if the disk has none of this cluster. */
   public @Nullable KeptState storedOf(long cluster) {
     return stored != null && stored.cluster() == cluster ? stored : null;
+  }
+
+  /** Each heartbeat gives the state again, and taking its part walks every shard. */
+  @SuppressWarnings("ReferenceEquality") // So would a comparison.
+  public void keepPartOf(ClusterState state) {
+    if (lastPart == null || lastPart.whole() != state) {
+      lastPart = new Part(state, KeptState.of(state));
+    }
+    keep(lastPart.kept());
   }
 
   /** Stores what is new in the state, as soon as no other write is under way. */
