@@ -169,14 +169,11 @@ public final class RunningCluster implements AutoCloseable {
     await()
         .atMost(PATIENCE)
         .ignoreExceptions()
-        .until(
-            () ->
-                http(askedNode)
-                    .get("/_cluster/health")
-                    .json()
-                    .get("status")
-                    .asText()
-                    .equals("green"));
+        .untilAsserted(
+            () -> {
+              Http.Reply health = http(askedNode).get("/_cluster/health");
+              assertThat(health.json().get("status").asText()).as(health.text()).isEqualTo("green");
+            });
   }
 
   @Override
