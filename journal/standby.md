@@ -45,7 +45,7 @@ All on one machine, with both sites and the client on four shared cores.
 | --- | --- |
 | 20 kills of the whole first site, with 300 takedowns offered a second | None of the acknowledged was served after the restore. 9 runs acknowledged over 280 a second, and 11 ran cold or beside a build, at 23 to 214. |
 | A takedown's median at 300 a second, over a round trip of 50 ms | 92 to 119 ms, against 3 to 5 with no standby. The p99 was 149 to 191. That was with 8 requests out at once, which that rate fills, so there are now 16. |
-| Simulated drills, with cuts, pauses and old disks | None of 534 lost a promised takedown. |
+| Simulated drills, with cuts, pauses and old disks | None of 10,000 lost a promised takedown: `StandbyDrillsTest` with `-Dseed=1000 -Dseeds=10000` on `3615f2b4`, in 28 minutes of CPU. |
 | `StandbyDrillsTest` without one rule | It fails without the sweep, the copy at a join, the wait before `erased`, the wait before `whole`, or the look at the fence after a write. |
 
 ## Wrong guesses

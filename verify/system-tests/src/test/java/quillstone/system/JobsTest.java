@@ -211,6 +211,10 @@ class JobsTest {
     assertThat(two.ok("GET /v2/_takedown/7", "").get("time")).isEqualTo(receipt.get("time"));
     assertThat(two.send("PUT /live/_doc/8?version=5&version_type=external", "{}").status())
         .isEqualTo(409);
+
+    // Other tests of this cluster pause a node.
+    cluster.start("n3");
+    cluster.awaitGreen("n1");
   }
 
   /**
