@@ -4,7 +4,7 @@
 
 CI took 1,701 s and 41,042 s of CPU, against 13 minutes and a budget of 19,500. `SmallHeapTest` reached a limit of two minutes on the starved machine.
 
-**We had guessed that the runner wasted half of that. Most of it is the machine.** Jobs that had not changed took 1.4 to 2.7 times the CPU in `costs.txt`. They do the same here whenever all 32 virtual cores are busy: `lint` takes 780 s in place of 400.
+**We had guessed that the runner wasted half of that. Most of it is the machine.** Jobs took 1.4 to 2.7 times the CPU in `costs.txt`, though some of that is growth. They do much the same here when all 32 virtual cores are busy: `lint` takes 780 s, where 400 were listed.
 So CPU seconds compare only between machines that are equally full. All figures below are of a full one, and of single runs.
 
 ## What starved it
@@ -13,11 +13,11 @@ So CPU seconds compare only between machines that are equally full. All figures 
 | --- | --- |
 | `StartupTest` gave a node a heap of 2,000 GB under the shipped options, so Java mapped in half of the machine, 62 GB, before the node refused. A GB costs this virtual machine 1 to 3 s. | The test tells Java that the machine has 1 GB. It takes 4 s and 734 MB. A user who makes that slip still waits. |
 | The runner added up what its jobs used, to find idle cores. Time that the host steals is charged to no job, so a full machine seemed to have room. In CI `lint` got one core, and `SeedsTest` 1.8 of its four. | `StolenCores` counts as busy. The cause is inferred, and the gain is not measured. |
-| `costs.txt` lacked new classes. `CrowdTest` was taken for 6 s, and used 227. | Renewed |
+| `costs.txt` lacked new classes. `CrowdTest` was taken for 6 s, and uses 20 or more in each of five methods. | Renewed |
 
 ## Limits of waits
 
-Eight waits had Awaitility's default of 10 s, and some thirty had limits of their own from 30 s to 2 minutes. They now have `Hang.LIMIT`, of 10 minutes. `BenchCommandTest` gave a driver 2 to 3 s to get ready, and gives it 20.
+Nine waits had Awaitility's default of 10 s, and some thirty had limits of their own from 30 s to 2 minutes. They now have `Hang.LIMIT`, of 10 minutes. `BenchCommandTest` gave a driver 2 to 3 s to get ready, and gives it 20.
 
 Fault tests keep their limits, and so do the fixtures that they share: `RunningCluster.PATIENCE`, `TestIndex.await`, `LiveCluster` and the sockets' timeouts. A longer one would pass a recovery that comes only by a slow timer.
 So do limits that tell linear work from quadratic, or a cancelled call from one that timed out. None of those was reached in the run below, at a load of 120 to 240.
@@ -37,8 +37,8 @@ In a profile of three system tests, commands took nearly as much as nodes, about
 | --- | --- |
 | JDK 25's ahead-of-time cache for commands | 1.3 s against 2.1. Picocli's classes are too old for it. |
 | The optimizing compiler for `lint` | 764 s against 780 |
-| The same for the nodes of `SwapSequencesTest` | 229 s against 188. Their profile is flat, as is the simulation's. |
-| The serial collector for cold nodes | 3% |
+| Profiles of `SwapSequencesTest`'s nodes, and of the simulation | Both are flat. |
+| The serial collector for cold nodes | Within 4% |
 | Less inlining, or higher thresholds, for their quick compiler | A start takes 7.9 and 8.4 s. The usual options were not timed beside them. |
 
 ## The result
@@ -53,8 +53,8 @@ One test failed: a new one of `JobsTest` needed the node that another had killed
 | | CPU, s | what could be done |
 | --- | --- | --- |
 | The promise checker's seven runs | 6,800 | Compilers were 44% of a node there. The mark `quick` might save half, but [was judged weaker](checks-side-by-side.md#a-second-reading). |
-| System tests | About 16,000 | A cold node takes 8 s to start, and 0.08 of a core at rest, spread over a dozen threads. Some 35 classes could share a cluster, for perhaps 1,300 s, if they did not all use `archive`. |
-| The modules' tests | About 4,000 | |
+| System tests | 16,200 | A cold node takes 8 s to start, and 0.08 of a core at rest, spread over a dozen threads. Some 35 classes could share a cluster, for perhaps 1,300 s, if they did not all use `archive`. |
+| The modules' tests | 4,100 | |
 | `lint` | 800 | |
 
 ## What changed for the tests
