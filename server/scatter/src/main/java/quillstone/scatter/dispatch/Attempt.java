@@ -32,6 +32,12 @@ final class Attempt {
   /** Its number in its peer's {@link CallLog}, once it is sent. */
   long place;
 
+  /** The piece before it, if its task was too long for one thread and was cut up. */
+  @Nullable Attempt sibling;
+
+  /** The peer whose outbox it was put in. */
+  @Nullable Peer peer;
+
   /** Whether it has let a tick pass. */
   boolean hasWaited;
 

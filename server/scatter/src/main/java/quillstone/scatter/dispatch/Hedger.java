@@ -126,10 +126,10 @@ final class Hedger {
             }
           } else if (!queue.isRelayed()
               && !gather.hasAnswer()
-              && gather.hedges().mayScout(attempt)) {
+              && gather.hedges().mayScout(attempt, shards)) {
             Peer quicker = queue.findScout(gather, shards, peer, call.id(), nowNanos);
             if (quicker != null && tryHedge(attempt, peer, queue, shards, nowNanos)) {
-              gather.hedges().noteScouted(attempt);
+              gather.hedges().noteScouted(shards);
               quicker.outbox.add(new Attempt(gather, shards, Reason.HEDGE));
             }
           }

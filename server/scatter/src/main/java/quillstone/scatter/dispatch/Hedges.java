@@ -29,13 +29,13 @@ final class Hedges {
     hedged.add(new Hedged(attempt, peer));
   }
 
-  /** Only one attempt's shards are scouted, on each of their other replicas in turn. */
-  boolean mayScout(Attempt attempt) {
-    return !attempt.computing && (scouted.isEmpty() || scouted.containsAll(attempt.asked));
+  /** Only one copyset's shards are scouted, on each of their other replicas in turn. */
+  boolean mayScout(Attempt attempt, ShardSet shards) {
+    return !attempt.computing && (scouted.isEmpty() || scouted.containsAll(shards));
   }
 
-  void noteScouted(Attempt attempt) {
-    scouted = scouted.union(attempt.asked);
+  void noteScouted(ShardSet shards) {
+    scouted = scouted.union(shards);
   }
 
   /**

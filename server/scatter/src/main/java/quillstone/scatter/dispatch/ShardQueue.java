@@ -139,6 +139,7 @@ final class ShardQueue {
               && attempt.gather.remainingNanos(lastChanceNanos) < 0;
       Peer peer = target;
       if (peer == null
+          || attempt.sibling != null
           || (attempt.isRepeat() && attempt.gather.failures(peer, attempt.asked) > 0)) {
         peer = choose(attempt, nowNanos);
       }
@@ -147,12 +148,13 @@ final class ShardQueue {
           attempt.hasWaited = true;
           (attempt.isRepeat() ? repeats : firsts).add(attempt);
         }
-      } else if (target != null && peer.outbox.isEmpty() && !attempt.hasWaited && !lastChance) {
+      } else if (target != null && attempt.sibling == null && peer.outbox.isEmpty() && !attempt.hasWaited && !lastChance) {
         attempt.hasWaited = true;
         repeats.add(attempt);
       } else {
         needed += attempt.isRepeat() ? 0 : attempt.asked.size();
         peer.outbox.add(attempt);
+        attempt.peer = peer;
         if (lastChance) {
           sendTwin(attempt, peer, nowNanos);
         }
@@ -293,8 +295,11 @@ final class ShardQueue {
       if (attempt.hasWaited || shardNanos * attempt.asked.size() < LONG_JOB_NANOS) {
         to.add(attempt);
       } else {
+        Attempt last = null;
         for (ShardSet piece : attempt.asked.cut(peers.size())) {
           to.add(new Attempt(attempt.gather, piece, attempt.reason));
+          to.getLast().sibling = last;
+          last = to.getLast();
         }
       }
     }
@@ -364,6 +369,10 @@ final class ShardQueue {
     Peer peer = peers.get(index);
     long nanos = PATIENCE_NANOS * attempt.gather.failures(peer, attempt.asked);
     nanos += peer.isLeaving() ? PATIENCE_NANOS : 0;
+    // Any task may turn out to be huge, and its pieces would then block one peer for long.
+    for (Attempt other = attempt.sibling; other != null; other = other.sibling) {
+      nanos += peer.equals(other.peer) ? (attempt.isRepeat() ? LATE_NANOS : PATIENCE_NANOS) : 0;
+    }
     if (budget.isOverdrawn(index)) {
       // An old fault must not send a hedge back to the peer that is slow now.
       nanos += attempt.reason == Reason.HEDGE ? LATE_NANOS : 2 * PATIENCE_NANOS;

@@ -10,7 +10,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.load.Clients.Call;
 
-/** Thirty leaves that have the load and the ticks of 264, in simulated time. */
+/** The yardstick, and thirty leaves that have the load and the ticks of 264, in simulated time. */
 class PeakTest {
   @Test
   void aRackThatReturnsColdCostsNoAnswer() {
@@ -43,6 +43,14 @@ class PeakTest {
     cluster.world.runFor(500 * MILLIS);
 
     assertThat(received.get()).as("of 340 ticks").isBetween(100, 170);
+  }
+
+  @Test
+  void aSurvivorIsRelievedOfItsOtherCopysetsAndSearchesStillReachFewLeaves() {
+    Yardstick seen = Yardstick.run(28_000, PeakFault.SURVIVOR, 2, 1);
+
+    assertThat(seen.share(Call::good)).isEqualTo(1);
+    assertThat(seen.firstJobs()).isLessThan(12);
   }
 
   private static Shape leavesOf(long shardNanos) {
