@@ -25,4 +25,13 @@ Nor would this case show it, since the model has a scheduler of its own.
 **One cause is fixed.** In the real scheduler, a first turn that ran out counted in full towards the mean, so each huge query doubled the next one's turn. It now counts as 8 means.
 On a simulated clock, six huge searches among 120 ordinary ones held the thread for 95 ms, and now do for under 30. Where every search is long, turns take about 25 searches to grow, in place of 4. This was not timed on real text. `FirstTurnTest` shows both.
 
+**Two more are fixed.** A long task was cut in three, but two pieces often went to one replica, so a huge query blocked some leaves for twice as long as others. And a scout repeated all the copysets of one job. Each piece now goes to another replica, and a scout takes one copyset.
+
+| mean share missed, seeds 1 to 8 | 12 nodes | behind relays |
+| --- | --- | --- |
+| Before | 0.03% | 1.18% |
+| With no hedges at all | 0 | 2.84% |
+| A second piece counts as 6; 15 ms of wait | ; 0.004% | 0.39%; 0.19% |
+| As 38 ms. Kept. | | 0.09%, and two seeds still miss |
+
 **Test.** `DeadlineUnderFaultsTest.hugeQueriesSpareTheOthersHoweverTheyBunch`, which is expected to fail. The variants of the model are not committed.

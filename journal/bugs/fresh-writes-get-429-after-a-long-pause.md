@@ -26,4 +26,6 @@ And the kernel dates only a request's last bytes, so an upload that stalled duri
 | Doubt only requests from the address of one that waited. | A proxy may have several addresses, or use its clients'. |
 | Tell a proxy by its headers. | HAProxy adds none by default. |
 
+The Java client takes such a write to another coordinator, so only other clients see it.
+
 **Test.** `HangUpTest.aPutThatWasSentJustAfterALongPauseIsStored`, which is expected to fail. `SwapsTest` waits after each case until its node takes writes.

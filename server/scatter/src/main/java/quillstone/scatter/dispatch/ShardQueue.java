@@ -148,7 +148,11 @@ final class ShardQueue {
           attempt.hasWaited = true;
           (attempt.isRepeat() ? repeats : firsts).add(attempt);
         }
-      } else if (target != null && attempt.sibling == null && peer.outbox.isEmpty() && !attempt.hasWaited && !lastChance) {
+      } else if (target != null
+          && attempt.sibling == null
+          && peer.outbox.isEmpty()
+          && !attempt.hasWaited
+          && !lastChance) {
         attempt.hasWaited = true;
         repeats.add(attempt);
       } else {
