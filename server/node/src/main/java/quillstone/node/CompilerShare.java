@@ -36,15 +36,11 @@ final class CompilerShare {
     long waited = totalWaitedNanos - waitedNanos;
     ranNanos = totalRanNanos;
     waitedNanos = totalWaitedNanos;
-    if (headStart.spend(ran)) {
-      niceness = ThreadTiers.LEAST_NICENESS;
-      return niceness;
-    }
     boolean starved = waited > LONG_WAIT_NANOS && waited > 2 * ran;
     int raise = niceness > STEP ? 2 * STEP : STEP;
     niceness =
         Math.clamp(
             niceness + (starved ? -raise : STEP), ThreadTiers.LEAST_NICENESS, RESTING_NICENESS);
-    return niceness;
+    return headStart.spend(ran) ? ThreadTiers.LEAST_NICENESS : niceness;
   }
 }

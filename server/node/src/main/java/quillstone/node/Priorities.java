@@ -74,6 +74,7 @@ final class Priorities {
   private final Map<Path, CompilerShare> compilers = new HashMap<>();
   private final CoreShares shares;
   private final HeadStart headStart;
+  private final Set<Path> searchers = new HashSet<>();
   private Set<Path> known = Set.of();
   private volatile DoubleSupplier erasureHaste = () -> 0;
 
@@ -128,6 +129,10 @@ final class Priorities {
       }
       known = seen;
       compilers.keySet().retainAll(seen);
+      searchers.retainAll(seen);
+      if (!headStart.isSpent()) {
+        headStart.noteSearching(searchers.stream().mapToLong(each -> timesOf(each).ranNanos).sum());
+      }
       for (var compiler : compilers.entrySet()) {
         adjust(compiler.getKey(), compiler.getValue());
       }
@@ -146,6 +151,8 @@ final class Priorities {
     }
     if (name.startsWith("C2 Compiler")) {
       compilers.put(thread, new CompilerShare(headStart));
+    } else if (HeadStart.searches(name)) {
+      searchers.add(thread);
     }
     // A new thread starts with its parent's, so even the usual one must be set.
     setNiceness(thread, ThreadTiers.nicenessOf(name, haste));
@@ -173,13 +180,21 @@ final class Priorities {
   }
 
   private void adjust(Path compiler, CompilerShare share) throws Throwable {
-    String[] times;
-    try {
-      times = Files.readString(compiler.resolve("schedstat")).split(" ", -1);
-    } catch (IOException _) {
-      return; // It has ended, or this kernel keeps no such times.
+    Times times = timesOf(compiler);
+    if (times.ranNanos > 0) {
+      setNiceness(compiler, share.niceness(times.ranNanos, times.waitedNanos));
     }
-    setNiceness(compiler, share.niceness(Long.parseLong(times[0]), Long.parseLong(times[1])));
+  }
+
+  private record Times(long ranNanos, long waitedNanos) {}
+
+  private static Times timesOf(Path thread) {
+    try {
+      String[] times = Files.readString(thread.resolve("schedstat")).split(" ", -1);
+      return new Times(Long.parseLong(times[0]), Long.parseLong(times[1]));
+    } catch (IOException _) {
+      return new Times(0, 0); // It has ended, or this kernel keeps no such times.
+    }
   }
 
   /** Lowers the calling thread, perhaps for good, and sees how far it can be raised. */

@@ -49,10 +49,14 @@ class CompilerShareTest {
   }
 
   @Test
-  void withCoresToSpareItComesFirstUntilTheUsualWorkIsDone() {
-    share = new CompilerShare(new HeadStart(4));
-    pass(0, 0);
+  void withCoresToSpareItComesFirstBesideSearchesUntilTheUsualWorkIsDone() {
+    var headStart = new HeadStart(4);
+    share = new CompilerShare(headStart);
+    millisASecondBeside(1);
+    assertThat(millisASecondBeside(1)).as("beside a load").isBetween(300.0, 400.0);
 
+    headStart.noteSearching(MILLISECONDS.toNanos(500));
+    pass(0, 0);
     assertThat(millisASecondBeside(1)).isGreaterThan(800);
     IntStream.range(0, 10).forEach(_ -> millisASecondBeside(1));
     assertThat(millisASecondBeside(1)).isBetween(300.0, 400.0);
