@@ -80,7 +80,8 @@ So the timers of hedges and replies are worth 3 ms, at a seventh more messages, 
 
 ## What the simulation shows
 
-It runs with no beat. One run of `SeedsTest` with a `FixedBeat` of 4 ms reported only late answers, though a seed ends at its first broken promise. The likely cause, which was not traced, is timeouts shorter than the beat: nothing looks at a request's deadline while it waits. The checker's real nodes have the beat whenever they are busy enough.
+The scale `BEAT` runs it with a `FixedBeat` of 2.5 to 20 ms. An earlier trial had reported late answers, and those end once no timeout is shorter than the beat, which is all that the manual promises.
+Of the first 3,000 seeds one failed, with [a wrong answer](bugs/a-creation-and-a-put-both-say-created-across-a-move.md) that needs no beat.
 
 ## Not built
 

@@ -99,3 +99,36 @@ This is one run of `perf/scripts/warming 13000 --warm 16000,19000,22000 --restar
 
 The cluster was still speeding up after 75 s, so its warm goodput is not known, only that it then served 13,000. The driver was cold in the first row too.
 No earlier build was run beside it, and no profile was taken. The suspects are the compilers' share of an overloaded machine, the merges that follow a load, and health that turns green while a node is still cold.
+
+## A head start for the compilers
+
+Two of those suspects were right. An optimizing compiler's thread had a third of a core, whatever the node had, so the 45 s of work took over a minute.
+And a node counted as cold only while it filled 60% of its cores, which one of many cores never does, since the askers avoid it. So six restarts took 91 s, and left every node cold.
+
+- `HeadStart` puts the compilers before all other work for their first 75 s, while the node searches.
+- `ColdStart` takes its shares of two cores at most.
+
+[The same runs as for the cost of a query](runs/cold-nodes-and-overhead.md), by turns with `622e13dd`. Cells are the percentage that was good in each 5 s of 13,000 a second, with slow shards and pauses, from the end of a load. The driver starts cold too.
+
+| | 0 s | 5 | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `622e13dd` | 0, 0, 0 | 3, 3, 4 | 4, 7, 11 | 14, 26, 27 | 26, 33, 40 | 28, 42, 49 | 33, 47, 62 |
+| `24a983f9` | 0, 0, 0 | 2, 4, 5 | 18, 29, 35 | 45, 54, 57 | **61, 83, 79** | 80, 90, 99 | 86, 97, 100 |
+
+The warm goodput was not searched for. That cluster met 11,000 and missed 16,000, so after 20 s it served 50 to 67% of the latter. **The aim of 70% is near, and not shown to be met.**
+From 10 to 20 s the compilers took 14 of the 32 cores, against 6 to 8, and after 30 s they took 1 or 2, against 5 to 8.
+
+| a rolling restart, at 13,000 a second with slow shards | nodes restarted | yellow after each, s | the worst 5 s | their mean |
+| --- | --- | --- | --- | --- |
+| A quiet host | 3 | 34 to 37 | 99.5% | 99.98% |
+| A host that took 2% of the time | 2 | 47 to 54 | 72% | 93% |
+
+The price is the restart's length: 40 to 60 s a node under such a load, where it was 15. The two changes were not measured apart.
+
+**The head start at first held during a load too,** which then ran at three quarters of `622e13dd`'s speed, against 0.85 to 1 in earlier pairs. So it now needs searches. That is a guess at the cause: on four cores the two forms loaded 5,150 and 4,960 documents a second, and `622e13dd` 4,990. The figures above are from before that change.
+
+| not built | why |
+| --- | --- |
+| JDK 25's cache with method profiles | [Tried twice](compiling.md#less-work), for a tenth. It holds no compiled code, and needs a training run for each build and JDK. |
+| A share that grows on a timer | Askers already avoid a slow leaf. A restarted node's own leaf got little for 35 s, with no miss after the first 20. |
+| Rehearse on the real index after a load | Real searches come at once in this test, and the compilers are the limit. |
