@@ -11,8 +11,14 @@ import java.util.concurrent.TimeUnit;
 final class CpuBudget {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  /** Reading the processor time is a system call. Most searches end within this, and make none. */
-  private static final long UNMEASURED_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  /** Most searches end within this. */
+  private static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  /**
+   * Reading the processor time is a system call. So one part in so many of a turn goes by the wall
+   * clock, and few searches outlast that, however slow the machine.
+   */
+  private static final int UNMEASURED_ONE_IN = 8;
 
   /** No ordinary step takes a turn nearly so far past its end. */
   private static final long OVERRUN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -26,6 +32,7 @@ final class CpuBudget {
   private static final int RETRY_FACTOR = 4;
 
   private long nanos;
+  private long unmeasuredNanos;
   private long leastNextNanos;
   private boolean measuring;
   private boolean isLong;
@@ -41,12 +48,13 @@ final class CpuBudget {
     measuring = false;
     isLong = false;
     startNanos = System.nanoTime();
-    earliestEndNanos = startNanos + UNMEASURED_NANOS;
+    unmeasuredNanos = Math.max(SHORT_NANOS, nanos / UNMEASURED_ONE_IN);
+    earliestEndNanos = startNanos + unmeasuredNanos;
   }
 
   /** Until it has, a turn is too short to be worth ending for any reason. */
   boolean hasRunLong() {
-    return System.nanoTime() - startNanos >= UNMEASURED_NANOS;
+    return System.nanoTime() - startNanos >= SHORT_NANOS;
   }
 
   /** For work that cannot pause, was cut short and must start again. */
@@ -71,7 +79,7 @@ final class CpuBudget {
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     if (!measuring) {
       measuring = true;
-      endCpuNanos = cpuNanos + nanos - UNMEASURED_NANOS;
+      endCpuNanos = cpuNanos + nanos - unmeasuredNanos;
     }
     long left = endCpuNanos - cpuNanos;
     earliestEndNanos = now + left;

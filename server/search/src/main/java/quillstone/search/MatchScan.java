@@ -2,7 +2,6 @@ package quillstone.search;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +169,7 @@ final class MatchScan implements HitScan {
 
   private void openNextViews() {
     if (nextView == 0) {
-      setting.plan().prefetch(viewsWithWantedShards());
+      setting.plan().prefetch(views, shards);
     }
     doneViews = nextView;
     TopScores top = collector.topForPasses();
@@ -186,17 +185,6 @@ final class MatchScan implements HitScan {
       nextView++;
       hasItsHits = task.search().limit() == 0 || collector.startSegment(view.segment(), open);
     }
-  }
-
-  /** A store has large segments for each copyset, and most searches want only one or two. */
-  private List<SegmentView> viewsWithWantedShards() {
-    var some = new ArrayList<SegmentView>(views.size());
-    for (int i = 0; i < views.size(); i++) {
-      if (views.get(i).segment().ranges(shards).length > 0) {
-        some.add(views.get(i));
-      }
-    }
-    return some;
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {

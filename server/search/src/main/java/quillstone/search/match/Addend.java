@@ -12,6 +12,9 @@ final class Addend {
   private static final double CONSTANT_COST = 1 / 80.0;
   private static final double BITMAP_COST = 1.0 / (Vectors.EXPAND_BYTES ? 40 : 16);
 
+  /** For each posting of a bitmap, whose impact has to come from memory. */
+  private static final double IMPACT_COST = 0.1;
+
   /** For each match of a clause with several lists. */
   private static final int SCORING_COST = 8;
 
@@ -38,7 +41,9 @@ final class Addend {
     cost =
         word == null
             ? CONSTANT_COST + (constant ? 0 : SCORING_COST * density)
-            : density < BITMAP_COST || !word.rarest().isBitmap() ? density : BITMAP_COST;
+            : word.rarest().isBitmap()
+                ? Math.min(density, BITMAP_COST + IMPACT_COST * density)
+                : density;
     double present = required ? 1 : Math.sqrt(density);
     gain = clause.bound * (1 - present * (constant ? 1 : USUAL_SHARE));
   }

@@ -13,6 +13,7 @@ import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.NumberRange;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
@@ -109,8 +110,15 @@ public final class QueryPlan {
   }
 
   /** Makes the searches of these segments, which are about to begin, a little quicker. */
-  public void prefetch(List<SegmentView> views) {
-    lookups.prefetch(views, prefetcher);
+  public void prefetch(List<SegmentView> views, ShardSet shards) {
+    // A store has large segments for each copyset, and most searches want only one or two.
+    var wanted = new ArrayList<SegmentView>(views.size());
+    for (int i = 0; i < views.size(); i++) {
+      if (views.get(i).segment().ranges(shards).length > 0) {
+        wanted.add(views.get(i));
+      }
+    }
+    lookups.prefetch(wanted, prefetcher);
   }
 
   @Nullable Matcher bind(Binding binding, float bar) {

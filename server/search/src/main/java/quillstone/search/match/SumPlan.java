@@ -13,7 +13,7 @@ import quillstone.index.segment.ScoreSums;
  */
 final class SumPlan {
   /** What a document that the sums leave costs later on. */
-  private static final double SURVIVOR_COST = 25;
+  private static final double SURVIVOR_COST = 12.5;
 
   /** Sums that are too high by this share of the need leave e times as many documents. */
   private static final double SPREAD = 0.08;
@@ -130,7 +130,7 @@ final class SumPlan {
 
   /** Whether summing again with so many clauses costs less than this share of the documents. */
   boolean paysToRepeat(int count, double share) {
-    return share * SURVIVOR_COST > 2 * cost(count);
+    return share * SURVIVOR_COST > cost(count);
   }
 
   void take(int count) {
