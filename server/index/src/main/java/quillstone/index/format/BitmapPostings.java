@@ -40,10 +40,6 @@ final class BitmapPostings extends ImpactArrayPostings {
     return present;
   }
 
-  public int screen(int[] docs, int count, int[] indexes) {
-    return sift(bitmap, 0, docs, count, indexes);
-  }
-
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
     long[] bits = found.bits();

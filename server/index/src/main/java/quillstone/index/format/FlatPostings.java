@@ -75,58 +75,16 @@ final class FlatPostings extends ImpactArrayPostings {
   /** Each loop is short and has no branch on what it loads, so that its cache misses overlap. */
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    if (count <= 16) {
-      int loaded = 0;
-      for (int i = 0; i < count; i++) {
-        int g = docs[i] >> shift >> 6;
-        loaded += start(g) + section.getByte(presence + 8L * g);
-      }
-      Prefetcher.keep(loaded);
-    }
     int likely = sift(presence, shift, docs, count, indexes);
-    return confirmNear(docs, likely, indexes, ranks);
-  }
-
-  public int screen(int[] docs, int count, int[] indexes) {
-    return sift(presence, shift, docs, count, indexes);
-  }
-
-  private static final jdk.incubator.vector.VectorSpecies<Short> NEAR = ShortVector.SPECIES_128;
-
-  private int confirmNear(int[] docs, int count, int[] indexes, int[] ranks) {
-    for (int i = 0; i < count; i++) {
-      int bit = docs[indexes[i]] >> shift;
-      ranks[i] =
-          start(bit >> 6)
-              + Long.bitCount(section.getLong(presence + (long) (bit >> 6) * Long.BYTES) << ~bit)
-              - 1;
+    for (int i = 0; i < likely; i++) {
+      ranks[i] = start(docs[indexes[i]] >> shift >> 6);
     }
     int loaded = 0;
-    for (int i = 0; i < count; i++) {
-      loaded += low(ranks[i]) + low(ranks[i] + 7) + impact(ranks[i]);
+    for (int i = 0; i < likely; i++) {
+      loaded += low(ranks[i]) + impact(ranks[i]);
     }
     Prefetcher.keep(loaded);
-    int found = 0;
-    for (int i = 0; i < count; i++) {
-      int doc = docs[indexes[i]];
-      int end = start((doc >> shift >> 6) + 1);
-      int rank = ranks[i];
-      int lower;
-      do {
-        long offset = lows + (long) rank * Character.BYTES;
-        var some =
-            ShortVector.fromMemorySegment(
-                NEAR, section.memoryAt(offset, 16), offset, LITTLE_ENDIAN);
-        lower =
-            Long.numberOfTrailingZeros(~some.compare(VectorOperators.ULT, (short) doc).toLong());
-        rank += lower;
-      } while (lower == 8 && rank < end);
-      rank = Math.min(rank, end - 1);
-      indexes[found] = indexes[i];
-      ranks[found] = rank;
-      found += ((low(rank) ^ (char) doc) - 1) >>> 31;
-    }
-    return found;
+    return confirm(docs, likely, indexes, ranks);
   }
 
   private int confirm(int[] docs, int count, int[] indexes, int[] ranks) {

@@ -1,10 +1,6 @@
 package quillstone.index.format;
 
-import static quillstone.index.segment.Vectors.INTS;
-
 import java.util.Arrays;
-import jdk.incubator.vector.IntVector;
-import org.apache.lucene.util.IntsRef;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.segment.Positions;
@@ -38,11 +34,6 @@ final class WrittenPositions implements Positions {
 
   private static final int MAX_HEAD_BYTES = Long.BYTES + (Integer.BYTES << MAX_SHIFT);
 
-  /** Where so many of a block's postings are wanted, it is sooner decoded whole. */
-  private static final int MIN_WANTED_OF_BLOCK = 4;
-
-  private static final int MAX_DECODED = 160;
-
   private final Section section;
   private final int size;
   private final int shift;
@@ -67,14 +58,6 @@ final class WrittenPositions implements Positions {
   private long nextBit;
   private long base;
 
-  private boolean decodesBlocks;
-
-  /** Whether the open block is decoded, as {@link #readStarts} and {@link #readNumbers} would. */
-  private boolean isDecoded;
-
-  private int[] decodedStarts = IntsRef.EMPTY_INTS;
-  private int[] decoded = IntsRef.EMPTY_INTS;
-
   /** Takes the offset of the table, or of the only block. */
   WrittenPositions(Section section, long table, int size, int shift) {
     this.section = section;
@@ -92,8 +75,6 @@ final class WrittenPositions implements Positions {
       Arrays.setAll(starts, i -> startOfBlock(ranks[i] >> shift));
       section.readTogether(starts, count);
     }
-    int spanned = (ranks[count - 1] >> shift) - (ranks[0] >> shift) + 1;
-    decodesBlocks = count >= MIN_WANTED_OF_BLOCK * spanned;
     if (blocks == 1 || ranks[count - 1] - ranks[0] < count * DENSE_SPACING) {
       return;
     }
@@ -117,16 +98,8 @@ final class WrittenPositions implements Positions {
   public int seek(int rank) {
     if (rank >> shift != openBlock) {
       open(rank >> shift);
-      if (decodesBlocks) {
-        decode();
-      }
     }
     int index = rank & ((1 << shift) - 1);
-    if (isDecoded) {
-      first = decodedStarts[index];
-      frequency = decodedStarts[index + 1] - first;
-      return frequency;
-    }
     long ends = Long.expand(3L << index, repeatHighs);
     long both = section.getBits(repeatLows + (index - 1L) * repeatWidth, 2 * repeatWidth);
     // The first posting has no low before its own.
@@ -141,10 +114,6 @@ final class WrittenPositions implements Positions {
 
   @Override
   public void read(int count, int[] into, int at) {
-    if (isDecoded) {
-      copyDecoded(count, into, at);
-      return;
-    }
     moveTo(first);
     long origin = base;
     long last;
@@ -157,32 +126,6 @@ final class WrittenPositions implements Positions {
     next = first + count;
     nextBit = last + 1;
     base = origin + into[at + count - 1] + 1;
-  }
-
-  private void decode() {
-    int count = (int) ((highs - lows) / width);
-    if (count > MAX_DECODED) {
-      return;
-    }
-    if (decoded.length == 0) {
-      decodedStarts = new int[(1 << MAX_SHIFT) + 1];
-      decoded = new int[1 + MAX_DECODED + EliasFano.SLACK];
-      decoded[0] = -1;
-    }
-    readStartsOfBlock(decodedStarts, 0, Math.min(1 << shift, size - (openBlock << shift)));
-    readNumbersOfBlock(count, decoded, 1);
-    isDecoded = true;
-  }
-
-  private void copyDecoded(int count, int[] into, int at) {
-    int origin = decoded[first] + 1;
-    if (count <= INTS.length() && at + INTS.length() <= into.length) {
-      IntVector.fromArray(INTS, decoded, first + 1).sub(origin).intoArray(into, at);
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      into[at + i] = decoded[first + 1 + i] - origin;
-    }
   }
 
   /** Returns where the last one's high is. */
@@ -265,13 +208,9 @@ final class WrittenPositions implements Positions {
       }
       int at = starts[rank] - starts[fromRank] + 1;
       int count = starts[Math.min(toRank, rank + (1 << shift))] - starts[rank];
-      readNumbersOfBlock(count, numbers, at);
+      var _ = EliasFano.readOnes(section, highs, count, 0, numbers, at);
+      EliasFano.addLows(section, lows, width, count, -(numbers[at - 1] + 1), numbers, at);
     }
-  }
-
-  private void readNumbersOfBlock(int count, int[] numbers, int at) {
-    var _ = EliasFano.readOnes(section, highs, count, 0, numbers, at);
-    EliasFano.addLows(section, lows, width, count, -(numbers[at - 1] + 1), numbers, at);
   }
 
   private void moveTo(int index) {
@@ -318,7 +257,6 @@ final class WrittenPositions implements Positions {
       section.check(start, end);
     }
     openBlock = block;
-    isDecoded = false;
     rewind();
   }
 

@@ -25,10 +25,6 @@ public abstract class Postings implements Occurrences {
   /** Asks for itself to be loaded, if it is short. */
   public void prefetch(Prefetcher prefetcher) {}
 
-  public int screen(int[] docs, int count, int[] indexes) {
-    return -1;
-  }
-
   /** The rank of the document's posting, or a negative number if it has none. */
   public abstract int rank(int doc);
 

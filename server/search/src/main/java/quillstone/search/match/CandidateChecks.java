@@ -92,25 +92,6 @@ final class CandidateChecks {
   /** Adds their bounds to the candidates', and drops each once the rest cannot save it. */
   void apply(DocBatch batch, double need) {
     double rest = enterSegment();
-    if (batch.size > 32
-        && size > 1
-        && checks[1].role == Role.MUST
-        && checks[0].role == Role.MUST
-        && checks[1].clause instanceof GroupMatcher)
-      for (int c = 0; c < size && batch.size > 8 && checks[c].role == Role.MUST; c++) {
-        if (checks[c].clause instanceof GroupMatcher gm
-            && gm.inCurrent() instanceof PostingsMatcher pm) {
-          int n = pm.rarest().screen(batch.docs, batch.size, batch.indexes);
-          if (n >= 0) {
-            for (int p = 0; p < n; p++) {
-              int i = batch.indexes[p];
-              batch.docs[p] = batch.docs[i];
-              batch.scores[p] = batch.scores[i];
-            }
-            batch.size = n;
-          }
-        }
-      }
     for (int c = 0; c < size && batch.size > 0; c++) {
       Check check = checks[c];
       if (check.bound == Matcher.NO_MATCH) {

@@ -201,33 +201,6 @@ final class DocBatch extends PostingBatch {
     size = kept;
   }
 
-  void retainV(int[] edges, int from) {
-    int kept = from;
-    int edge =
-        size == from ? 0 : Bisection.first(0, edges.length, each -> edges[each] > docs[from]);
-    IntVector.broadcast(INTS, Integer.MAX_VALUE).intoArray(docs, size);
-    for (int i = from; i < size; ) {
-      int passed;
-      do {
-        passed =
-            IntVector.fromArray(INTS, edges, edge)
-                .compare(jdk.incubator.vector.VectorOperators.LE, docs[i])
-                .trueCount();
-        edge += passed;
-      } while (passed == INTS.length());
-      var some = IntVector.fromArray(INTS, docs, i);
-      VectorMask<Integer> before = some.lt(edges[edge]);
-      int count = before.trueCount();
-      if ((edge & 1) != 0) {
-        some.intoArray(docs, kept, before);
-        IntVector.fromArray(INTS, impacts, i).intoArray(impacts, kept, before);
-        kept += count;
-      }
-      i += count;
-    }
-    size = kept;
-  }
-
   /** A document whose score at least so many have, and one in so many of all, or else -1. */
   int typical(int least, int oneIn) {
     int typical = -1;

@@ -40,34 +40,8 @@ final class ProximityMatcher extends PostingsMatcher {
   void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored) {
     if (precision.isExact()) {
       counter().score(batch, present, unscored ? null : bm25);
-    } else if (precision == Precision.LENGTHS && !phrase.repeatsWord()) {
-      boundByLengths(batch, present);
     } else {
       bm25.boundImpacts(batch, present);
-    }
-  }
-
-  private void boundByLengths(DocBatch batch, int present) {
-    DocBatch own = batch.spare();
-    int[] docs = own.counts;
-    int[] norms = batch.counts;
-    for (int p = 0; p < present; p++) {
-      docs[p] = batch.docs[batch.indexes[p]];
-      norms[p] = bm25.field.norm(docs[p]);
-    }
-    double[] matches = own.scores;
-    java.util.Arrays.fill(matches, 0, present, 1);
-    ImpactScale scale = bm25.field.impactScale();
-    for (Postings word : words) {
-      var _ = word.find(docs, present, own.indexes, own.impacts);
-      word.toImpacts(own.impacts, present);
-      for (int p = 0; p < present; p++) {
-        matches[p] += scale.maxFrequency(own.impacts[p], norms[p]) - 1;
-      }
-    }
-    for (int p = 0; p < present; p++) {
-      batch.scores[batch.indexes[p]] =
-          Math.min(bm25.boundOfImpact(batch.impacts[p]), bm25.score((float) matches[p], norms[p]));
     }
   }
 

@@ -40,7 +40,6 @@ final class Scope extends Binding {
   final boolean isFiltered;
 
   private @Nullable RangeMap map;
-  int[] edges;
 
   Scope(SegmentView view, int[] ranges) {
     this(view, ranges, false);
@@ -90,11 +89,12 @@ final class Scope extends Binding {
 
   /** See {@link DocBatch#retainRanges}. */
   void retain(DocBatch batch, int from) {
-    if (edges == null) {
-      edges = Arrays.copyOf(ranges, ranges.length + 16);
-      Arrays.fill(edges, ranges.length, edges.length, Integer.MAX_VALUE);
+    if (ranges.length < RangeMap.MIN_EDGES) {
+      batch.retainRanges(ranges, from);
+    } else {
+      map = map == null ? new RangeMap(ranges) : map;
+      map.retain(batch, from);
     }
-    batch.retainV(edges, from);
   }
 
   /** Whether the gaps between its ranges are far longer than those. */

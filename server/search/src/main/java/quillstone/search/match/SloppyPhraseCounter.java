@@ -54,8 +54,8 @@ final class SloppyPhraseCounter extends PhraseCounter {
       words[word].locate(nearDocs, near);
     }
     for (int i = 0; i < near; i++) {
-      PhraseWord.turnAll(words, originals, i);
-      frequencies[places[i]] = frequencyHere(firstOnly);
+      turnTo(i);
+      frequencies[places[i]] = areNear() ? frequency(firstOnly) : 0;
     }
   }
 
@@ -93,23 +93,8 @@ final class SloppyPhraseCounter extends PhraseCounter {
     return least <= slop;
   }
 
-  /** In most documents each word stands once. */
-  private float frequencyHere(boolean firstOnly) {
-    int first = Integer.MAX_VALUE;
-    int last = Integer.MIN_VALUE;
-    int total = 0;
-    for (PhraseWord word : words) {
-      first = Math.min(first, word.start(0));
-      last = Math.max(last, word.start(0));
-      total += word.frequency();
-    }
-    if (total == words.length) {
-      return last - first <= slop ? 1f / (1f + (last - first)) : 0;
-    }
-    return areNear() ? frequency(firstOnly) : 0;
-  }
-
-  private void rewind() {
+  private void turnTo(int located) {
+    PhraseWord.turnAll(words, originals, located);
     furthestStart = Integer.MIN_VALUE;
     for (int word = 0; word < words.length; word++) {
       counts[word] = words[word].frequency();
@@ -119,7 +104,6 @@ final class SloppyPhraseCounter extends PhraseCounter {
   }
 
   private float frequency(boolean firstOnly) {
-    rewind();
     float frequency = 0;
     for (boolean more = true; more && !(firstOnly && frequency > 0); ) {
       account.poll(words.length);
