@@ -93,11 +93,11 @@ record EngineIndex(CollectionSpec archive, List<SegmentView> views) implements C
   private long rank(Task.Rank task, ShardSet shards, TopScores top) {
     Search search = task.search();
     var plan = new QueryPlan(archive, search.query(), task.statistics());
-    plan.prefetch(views, shards);
     long total = 0;
     if (search.countUpTo() == 0) {
       new PassRanker(plan, views, shards, top).rankAll();
     } else {
+      plan.prefetch(views, shards);
       for (SegmentView view : views) {
         var segment = new SegmentSearch(plan, view, shards);
         while (segment.nextWindow()) {

@@ -168,9 +168,6 @@ final class MatchScan implements HitScan {
   }
 
   private void openNextViews() {
-    if (nextView == 0) {
-      setting.plan().prefetch(views, shards);
-    }
     doneViews = nextView;
     TopScores top = collector.topForPasses();
     if (top != null && !isCounting() && !collector.startsEachSegment()) {
@@ -179,6 +176,9 @@ final class MatchScan implements HitScan {
       countedAll = false;
       hasItsHits = false;
     } else {
+      if (nextView == 0) {
+        setting.plan().prefetch(views, shards);
+      }
       SegmentView view = views.get(nextView);
       open =
           new SegmentSearch(setting.plan(), view, shards, isCounting() ? 0 : collector.barScore());

@@ -63,6 +63,7 @@ public final class PassRanker {
 
   public PassRanker(QueryPlan plan, List<SegmentView> views, ShardSet shards, TopScores top) {
     this(plan, shards, top, scopes(plan, views, shards));
+    plan.prefetch(scopes);
   }
 
   PassRanker(QueryPlan plan, ShardSet shards, TopScores top, List<Scope> scopes) {

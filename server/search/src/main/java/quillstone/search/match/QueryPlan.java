@@ -111,14 +111,15 @@ public final class QueryPlan {
 
   /** Makes the searches of these segments, which are about to begin, a little quicker. */
   public void prefetch(List<SegmentView> views, ShardSet shards) {
-    // A store has large segments for each copyset, and most searches want only one or two.
-    var wanted = new ArrayList<SegmentView>(views.size());
-    for (int i = 0; i < views.size(); i++) {
-      if (views.get(i).segment().ranges(shards).length > 0) {
-        wanted.add(views.get(i));
-      }
-    }
-    lookups.prefetch(wanted, prefetcher);
+    prefetch(
+        views.stream()
+            .map(view -> new Scope(view, view.segment().ranges(shards)))
+            .filter(scope -> scope.docs > 0)
+            .toList());
+  }
+
+  void prefetch(List<Scope> scopes) {
+    lookups.prefetch(scopes, prefetcher);
   }
 
   @Nullable Matcher bind(Binding binding, float bar) {

@@ -7,7 +7,6 @@ import quillstone.index.io.Prefetcher;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.Segment;
-import quillstone.index.segment.SegmentView;
 
 /**
  * The terms that a query may look up. Each takes two cache misses in each segment, which are a
@@ -54,10 +53,10 @@ final class QueryTerms {
     own.terms[own.count++] = text;
   }
 
-  void prefetch(List<SegmentView> views, Prefetcher prefetcher) {
+  void prefetch(List<Scope> scopes, Prefetcher prefetcher) {
     for (int step = 0; step < FieldIndex.PREFETCH_STEPS; step++) {
-      for (int i = 0; i < views.size(); i++) {
-        Segment segment = views.get(i).segment();
+      for (int i = 0; i < scopes.size(); i++) {
+        Segment segment = scopes.get(i).segment();
         for (FieldTerms own = first; own != null; own = own.next) {
           FieldIndex field = segment.field(own.field);
           if (field != null) {
