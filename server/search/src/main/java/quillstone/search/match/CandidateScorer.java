@@ -53,8 +53,7 @@ final class CandidateScorer {
 
   /** The same, but it gives up and returns false if over so many of them seem to tie. */
   boolean offerUnlessTied(DocBatch batch, TopScores top, double mostTies) {
-    // Whether a document is dead takes a miss of the cache, and few reach the bar.
-    batch.removeAll(root.narrowsExactly ? Deletions.NONE : dead, scope.offered);
+    batch.removeAll(removesDeadLast(top) ? Deletions.NONE : dead, scope.offered);
     for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
       int before = top.ties();
       DocBatch best = batch.takeBest((int) count);
@@ -67,6 +66,11 @@ final class CandidateScorer {
     }
     offerOnce(batch, top);
     return true;
+  }
+
+  /** Asking whether a document is dead misses the cache, and few of those scored reach a floor. */
+  private boolean removesDeadLast(TopScores top) {
+    return root.narrowsExactly && top.hasFloor();
   }
 
   /** An exact score is so dear that each may raise the bar for the next. */
@@ -84,7 +88,9 @@ final class CandidateScorer {
   private void offerOnce(DocBatch batch, TopScores top) {
     score(batch, top);
     top.retainWanted(segment, batch);
-    batch.removeAll(dead, null);
+    if (removesDeadLast(top)) {
+      batch.removeAll(dead, null);
+    }
     if (batch.size > 0) {
       IntHashSet seen = scope.offered == null ? new IntHashSet(4 * batch.size) : scope.offered;
       scope.offered = seen;
