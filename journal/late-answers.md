@@ -29,6 +29,9 @@ The probe now goes beside the hedge, if the coordinator owes four answers. Once 
 
 **They are still misses:** 94 refusals at 87 ms, against 96. So pauses of coordinators take a third of goodput's 0.1% there, and none at a median of 50. Only a lower median cures that.
 
+On the yardstick, 180 s of `118270a8` at 25,000 a second with slow shards and pauses then had 473 late answers in 4.5 million: 398 blamed on a coordinator, and 75 on a driver's stalls. **That is 0.0105%, just over the aim.** The other four rows of faults had none.
+That build has other changes too, and its median was 82 ms. About half of those answers were complete. By reading, they are hedges that began with under 25 ms left, which get a whole new timeout.
+
 | not built | why |
 | --- | --- |
 | Fail a search in the client at the deadline | A distant or cold client would get errors in place of answers. |
