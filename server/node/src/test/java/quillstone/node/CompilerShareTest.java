@@ -53,13 +53,18 @@ class CompilerShareTest {
     var headStart = new HeadStart(4);
     share = new CompilerShare(headStart);
     millisASecondBeside(1);
-    assertThat(millisASecondBeside(1)).as("beside a load").isBetween(300.0, 400.0);
+    assertThat(millisASecondOverWholeCycles()).as("beside a load").isBetween(300.0, 400.0);
 
     headStart.noteSearching(MILLISECONDS.toNanos(500));
     pass(0, 0);
     assertThat(millisASecondBeside(1)).isGreaterThan(800);
     IntStream.range(0, 10).forEach(_ -> millisASecondBeside(1));
-    assertThat(millisASecondBeside(1)).isBetween(300.0, 400.0);
+    assertThat(millisASecondOverWholeCycles()).isBetween(300.0, 400.0);
+  }
+
+  /** Beside one thread its niceness goes round in three seconds. */
+  private double millisASecondOverWholeCycles() {
+    return IntStream.range(0, 9).mapToLong(_ -> secondBeside(1)).sum() / 9.0;
   }
 
   private double millisASecondBeside(int busyThreads) {
