@@ -49,7 +49,7 @@ The test had turned the optimizing compiler off to save time. Vector code is the
 | The quick compiler alone | 58 | 42 | 56 |
 | A node's own options | 18 | 14 | 14 |
 
-The programs now run as a node does. One is stuck if its files have not changed for two minutes, or once it has used two minutes of CPU.
+The programs now run as a node does, within the same limits. We had also replaced those by a watch on their files and their CPU. A model that had not written that judged it [laxer](loosened-tests.md), since a program that crawls would pass.
 
 ## One budget
 

@@ -2,6 +2,7 @@ package quillstone.engine;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ final class HiddenPairs {
     var settings = IndexSettings.forMachine(1, Runtime.getRuntime().maxMemory());
     try (var index =
         new TestIndex(Path.of(args[0]), new Changes(1).collection, settings, DiskGate.OPEN)) {
-      index.node.tidy().join();
+      await(index.node.tidy());
       try (Snapshot last = index.node.store().pin()) {
         assertThat(last.views()).anyMatch(view -> view.liveCount() == SEGMENTS * DOCUMENTS);
       }

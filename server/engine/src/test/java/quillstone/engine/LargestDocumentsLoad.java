@@ -2,6 +2,7 @@ package quillstone.engine;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,7 +80,7 @@ final class LargestDocumentsLoad {
           IntStream.range(0, DOCUMENTS).mapToObj(i -> changes.putJson("d" + i, source)).toList();
       index.apply(puts);
       index.checkpoint();
-      index.node.tidy().join();
+      await(index.node.tidy());
       assertThat(index.ids(new Query.Exists("f1"))).hasSize(DOCUMENTS);
     }
   }

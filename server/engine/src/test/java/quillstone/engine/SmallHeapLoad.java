@@ -62,7 +62,7 @@ final class SmallHeapLoad {
       }
       load(index, changes, shape);
       index.checkpoint();
-      index.node.tidy().join();
+      await(index.node.tidy());
       try (Snapshot last = index.node.store().pin()) {
         assertThat(last.views().stream().mapToInt(view -> view.liveCount()).sum())
             .isEqualTo(shape.documents);

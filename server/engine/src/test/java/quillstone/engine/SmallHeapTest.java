@@ -2,13 +2,11 @@ package quillstone.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -19,12 +17,6 @@ import quillstone.engine.SmallHeapLoad.Shape;
 
 /** Whatever its documents look like, the index keeps within the heap, under a node's options. */
 class SmallHeapTest {
-  /** Five times what the dearest program takes. Only endless collections or merges reach it. */
-  private static final Duration MOST_CPU = Duration.ofMinutes(2);
-
-  /** A program that writes nothing for so long is stuck. */
-  private static final Duration LONGEST_STILLNESS = Duration.ofMinutes(2);
-
   @TempDir Path folder;
   private final List<Callable<Void>> loads = new ArrayList<>();
 
@@ -85,29 +77,11 @@ class SmallHeapTest {
             Boolean.toString(read));
     Process process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     try {
-      awaitEnd(process, index);
+      assertThat(process.waitFor(Duration.ofMinutes(5))).as("%s ends", log).isTrue();
       assertThat(process.exitValue()).as("%s: %s", log, Files.readString(log)).isZero();
       return null;
     } finally {
       process.destroyForcibly().onExit().join();
-    }
-  }
-
-  /** A slow machine may take any time, as long as the program gets on. */
-  private static void awaitEnd(Process process, Path index) throws InterruptedException {
-    long bytes = -1;
-    long changedNanos = 0;
-    while (!process.waitFor(Duration.ofSeconds(1))) {
-      File[] files = index.toFile().listFiles();
-      long now = files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
-      changedNanos = now == bytes ? changedNanos : System.nanoTime();
-      bytes = now;
-      assertThat(Duration.ofNanos(System.nanoTime() - changedNanos))
-          .as("the time since %s changed", index)
-          .isLessThan(LONGEST_STILLNESS);
-      assertThat(process.info().totalCpuDuration().orElse(Duration.ZERO))
-          .as("the processor time spent on %s", index)
-          .isLessThan(MOST_CPU);
     }
   }
 }
