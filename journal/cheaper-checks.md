@@ -66,3 +66,16 @@ No seed, count, fault or expected answer changed.
 | System tests that are not `warm` or `launched` | A command runs in the test's JVM, unless another is running or the test builds its own command line. | They no longer pass through the launcher and `main`. The marked classes, the recovery drill and the checker do. |
 | A module's classes | They share JVMs, as under Maven, with the serial collector. | A class no longer starts cold. A JVM that dies takes the later classes with it, and fails. |
 | `checker`, `cli`, `consensus`, `http`, `java`, `node`, `runner`, `security`, `transport` | The mark `quick`, except on real deadlines | A fault of the optimizing compiler, which the warm system tests still meet. Races get other timings. |
+
+## A second reading
+
+A model that wrote none of this judged it. These were made strict again, at a cost in CPU that is not measured:
+
+| what | why |
+| --- | --- |
+| The old limits in `SlowClientTest`, `ClusterMetricsTest`, `FileDiskTest`, `ErasureTest`, `IndexRouterTest`, `LoneDictionaryTest`, `UnindexedTest` and `UpkeepTest` | They inject faults or wait for a recovery, and had got ten minutes all the same. |
+| Those of `Served.close` and of `SwapScenario`'s cancel | A request's timeout could free a leak, and a task could end by itself. |
+| No archive of classes for the checker's nodes, or for `warm` ones that are not `quick` | It shortens every restart under load, and no node started as it does for users. |
+| No `quick` for `consensus` and `transport` | Their fault tests race real threads, and it changed their timing. |
+
+The other waits have no slow timer that could satisfy them. Commands in the test's JVM stay: they return sooner, so what follows one meets the cluster earlier.

@@ -277,6 +277,7 @@ final class Served implements AutoCloseable {
     stop();
     try (threads) {
       await()
+          .atMost(Duration.ofSeconds(10)) // Sooner than a request's timeout would free it.
           .pollDelay(Duration.ZERO)
           .pollInterval(Duration.ofMillis(1))
           .untilAsserted(

@@ -20,6 +20,7 @@ import quillstone.transport.thread.SocketThreads;
 class SlowClientTest {
   private static final Duration STALL = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration SOON = Duration.ofSeconds(10);
   private static final byte[] NO_BODY = new byte[0];
 
   private interface Step {
@@ -33,12 +34,12 @@ class SlowClientTest {
       served.client.close();
       byte[] bulk = "{\"index\":{}}\n{}\n".repeat(5_000).getBytes(UTF_8);
       loader.send("POST /archive/_bulk", bulk);
-      await().until(() -> served.collection.size() > 0);
+      await().atMost(SOON).until(() -> served.collection.size() > 0);
 
       Thread sending = untilClosed(() -> loader.send("POST /archive/_bulk", bulk));
 
       await().atMost(PATIENCE).until(() -> !sending.isAlive());
-      await().until(() -> served.held("bulks") == 0);
+      await().atMost(SOON).until(() -> served.held("bulks") == 0);
     }
   }
 
@@ -89,8 +90,9 @@ class SlowClientTest {
         readers.getLast().write("GET /archive/_doc/1 HTTP/1.1\r\n\r\n".repeat(64));
       }
 
-      await().until(() -> served.held("responses") > room / 2);
+      await().atMost(SOON).until(() -> served.held("responses") > room / 2);
       await()
+          .atMost(SOON)
           .during(STALL)
           .failFast(() -> served.held("responses") > room + (1 << 20))
           .until(() -> served.client.call("GET /_search?timeout=1m").status() == 200);

@@ -89,7 +89,7 @@ class ErasureTest {
           Thread self = Thread.currentThread();
           if (self.getName().startsWith("index-merge-erase") && rewriters.add(self)) {
             both.countDown();
-            Awaitility.await().until(() -> both.getCount() == 0);
+            Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> both.getCount() == 0);
           }
         };
     var store = new StoreSettings(2, 2, 2, 0.8, ROOMY, ROOMY, Duration.ofDays(1));
@@ -261,7 +261,9 @@ class ErasureTest {
     }
     var settings = TestIndex.settings(1, ROOMY, Duration.ofMillis(1));
     try (var index = new TestIndex(folder, changes.collection, settings, DiskGate.OPEN)) {
-      Awaitility.await().until(() -> !DecodedFiles.text(folder).contains("secret"));
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !DecodedFiles.text(folder).contains("secret"));
       assertThat(index.ids(new Query.Term("body", "redacted"))).containsExactly("edited");
     }
   }

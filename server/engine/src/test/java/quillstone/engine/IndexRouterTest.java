@@ -48,7 +48,6 @@ import quillstone.model.store.ShardSearcher;
 import quillstone.store.StoreSettings;
 import quillstone.store.disk.DecodedFiles;
 import quillstone.store.state.FieldsUnknownException;
-import quillstone.testkit.Hang;
 
 class IndexRouterTest {
   private static final CollectionSpec FIRST = new CollectionSpec("opinions", 2, Mapping.DEFAULT);
@@ -171,7 +170,7 @@ class IndexRouterTest {
     catalog = catalogWith();
 
     IndexRouter again = start();
-    assertThat(again.apply(logged)).succeedsWithin(Hang.LIMIT);
+    assertThat(again.apply(logged)).succeedsWithin(Duration.ofMinutes(1));
     assertThat(again.withLostFields())
         .singleElement()
         .satisfies(entry -> assertThat(entry.spec().mapping().added()).containsExactly("a"));
@@ -243,7 +242,7 @@ class IndexRouterTest {
     } while (!erasures.getFirst().isDone() && erasures.size() < 1000);
 
     assertThat(erasures)
-        .allSatisfy(left -> assertThat(left).succeedsWithin(Hang.LIMIT).isEqualTo(ShardSet.EMPTY));
+        .allSatisfy(left -> assertThat(left).succeedsWithin(1, MINUTES).isEqualTo(ShardSet.EMPTY));
     assertThat(folder.toFile().list()).containsExactly("collection-" + LATE.firstShard());
   }
 

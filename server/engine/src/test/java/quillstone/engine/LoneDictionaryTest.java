@@ -7,6 +7,7 @@ import static quillstone.engine.TestIndex.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -90,7 +91,9 @@ class LoneDictionaryTest {
   @Test
   void theSegmentIsSoonRewrittenAndThenOutlastsTheLossOfThatDictionary() throws IOException {
     try (var _ = LoneNode.open(folder, COLLECTION)) {
-      Awaitility.await().until(() -> Files.notExists(folder.resolve(SEGMENT)));
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.notExists(folder.resolve(SEGMENT)));
     }
 
     Path rewritten = folder.resolve("4.segment");

@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import org.awaitility.Awaitility;
@@ -48,7 +49,9 @@ class UnindexedTest {
       assertKeptAndNamed(index);
 
       index.apply(List.of(changes.put("filing", "mended")));
-      Awaitility.await().until(() -> index.node.store().problems().isEmpty());
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> index.node.store().problems().isEmpty());
       assertThat(index.ids(SEALED)).containsExactly("other");
     }
   }
@@ -81,7 +84,7 @@ class UnindexedTest {
       Files.writeString(file, "\n" + Base64.getEncoder().encodeToString(head));
 
       index.restart();
-      Awaitility.await().until(() -> Files.notExists(file));
+      Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> Files.notExists(file));
       index.restart();
 
       assertThat(index.start(index.measureOf(SEALED), index.all).declined()).isEqualTo(index.all);
@@ -100,7 +103,9 @@ class UnindexedTest {
       assertThat(index.start(index.measureOf(SEALED), index.all).declined()).isEqualTo(index.all);
       index.apply(List.of(changes.delete("second")));
 
-      Awaitility.await().until(() -> index.node.store().unsearchable().isEmpty());
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> index.node.store().unsearchable().isEmpty());
       assertThat(index.ids(SEALED)).containsExactly("other");
     }
   }
@@ -122,6 +127,8 @@ class UnindexedTest {
     assertThat(index.start(index.measureOf(SEALED), index.all).declined()).isEqualTo(index.all);
     assertThat(await(index.store().read(List.of(odd.key()), 1)).getFirst().body())
         .isEqualTo(odd.body());
-    Awaitility.await().until(() -> index.node.store().problems().toString().contains("[filing]"));
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> index.node.store().problems().toString().contains("[filing]"));
   }
 }

@@ -135,7 +135,7 @@ class UpkeepTest {
 
       try (ShardExport export = Copies.export(index, 0, 1, 2)) {
         await(export.next());
-        Awaitility.await().until(UpkeepTest::anyThreadAwaitsHeap);
+        Awaitility.await().atMost(Duration.ofMinutes(1)).until(UpkeepTest::anyThreadAwaitsHeap);
         largeMerge.resume();
         await(export.next());
 

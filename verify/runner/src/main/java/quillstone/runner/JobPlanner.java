@@ -133,7 +133,7 @@ final class JobPlanner {
 
   private List<String> javaOptionsFor(Needs needs) {
     var options = new ArrayList<>(needs.javaOptions());
-    if (hasArchive) {
+    if (hasArchive && !needs.asShipped()) {
       options.addAll(archive.javaOptions());
     }
     return options;

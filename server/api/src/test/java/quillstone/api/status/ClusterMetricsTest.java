@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,7 +19,6 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
-import quillstone.testkit.Hang;
 
 class ClusterMetricsTest {
   private static final CollectionSpec ARCHIVE = new CollectionSpec("archive", 1, Mapping.DEFAULT);
@@ -32,7 +32,7 @@ class ClusterMetricsTest {
     metrics.refresh();
 
     answer.set(new CompletableFuture<>());
-    assertTimeoutPreemptively(Hang.LIMIT, metrics::refresh);
+    assertTimeoutPreemptively(Duration.ofMinutes(1), metrics::refresh);
     assertThat(meters.get("quillstone.cluster.health").tag("status", "red").gauge().value())
         .isOne();
 

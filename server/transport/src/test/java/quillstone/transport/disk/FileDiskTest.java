@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.runtime.DiskGate;
-import quillstone.testkit.Hang;
 import quillstone.transport.fault.Fault;
 import quillstone.transport.fault.Faults;
 
@@ -30,7 +29,7 @@ class FileDiskTest {
     assertThat(reader.join(Duration.ofMillis(100))).isFalse();
 
     faults.clear();
-    assertThat(reader.join(Hang.LIMIT)).isTrue();
+    assertThat(reader.join(Duration.ofSeconds(30))).isTrue();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import quillstone.system.harness.Http.Reply;
+import quillstone.system.harness.RunningCluster;
 import quillstone.system.sequences.SwapStep.Aliases;
 import quillstone.system.sequences.SwapStep.Change;
 import quillstone.system.sequences.SwapStep.Create;
@@ -151,6 +152,7 @@ final class SwapScenario implements Scenario<SwapStep> {
   private void cancel(String task) {
     var _ = namespace.send("POST " + task + "/_cancel", "");
     await()
+        .atMost(RunningCluster.PATIENCE)
         .pollInterval(Duration.ofMillis(20))
         .until(() -> namespace.ok("GET " + task, "").get("completed").asBoolean());
   }
