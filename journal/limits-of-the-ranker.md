@@ -1,6 +1,6 @@
 # What is left to gain inside the ranker
 
-**Problem.** Search time on the data nodes limits [the yardstick](runs/yardstick.md), at 5.8 ms a query where 4 are needed. We looked for a change of design in the ranking of large segments, and **found none. What was kept takes 0.96 of `3615f2b4`.** The height of the floor is worth far more than any order of work.
+**Problem.** Search time on the data nodes limits [the yardstick](runs/yardstick.md), at 5.8 ms a query where 4 are needed. We looked for a change of design in the ranking of large segments, and **found none. What was kept takes 0.96 of `3615f2b4`, or 0.98 with AVX2 alone.** The height of the floor is worth far more than any order of work.
 
 ## Method
 
@@ -17,6 +17,7 @@ Variants took turns in one process on a very busy Zen 5, and every id and score 
 | --- | --- | --- | --- |
 | A node's jobs | 0.87 | 0.84 | |
 | Those with a filter on dates; paragraphs; hedges | 0.64; 0.93; 0.98 | 0.57; 0.90; 0.91 | |
+| A node's jobs with AVX2 alone | 0.88 | 0.86 | |
 | 500,000 documents with no floor | 1.00 | 1.01 | 0.7 |
 | 102,000 real passages | 1.01 | 1.01 | 0.8 |
 | A hedge of 5 shards in 500 | 1.00 | 1.01 | 0.6 |
