@@ -18,6 +18,7 @@ Only the last was built.
 | **Send it nothing for a while, and mark it at once** | It copies from its peers at its own pace, and holds one frame of that at a time. |
 
 To the replica this is the same as lost messages. So safety rests on the marks as before, and no message or format changed. If one of the other two is silent for a request's patience, the third is asked after all.
+So it is if the mark takes that long. At first it was not, and while the controllers had no majority such a load got 500s and 429s, though it could reach all three replicas.
 
 ## When
 

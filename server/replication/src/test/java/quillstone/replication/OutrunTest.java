@@ -97,6 +97,14 @@ class OutrunTest {
   }
 
   @Test
+  void itIsAskedAfterAllIfNoMarkCanBeCommitted() {
+    startOutrunning();
+    trio.controllers.setDown(true);
+
+    assertThat(trio.world.await(load("e", 1_000))).hasOnlyElementsOfType(Outcome.Written.class);
+  }
+
+  @Test
   void itIsSentTakedownsAndSingleWritesButNoneOfTheLoad() {
     startOutrunning();
     var sent = trio.world.fabric().hold(Trio.any(Request.Store.class).and(e -> e.to().equals(C)));

@@ -68,7 +68,10 @@ public final class Exchanges {
     return open(nodes, null, scope, request, listener);
   }
 
-  /** The same, but one of the nodes is a spare, which is asked only once another has failed. */
+  /**
+   * The same, but one of the nodes is a spare. It is asked only once another has failed, or if the
+   * replies of all others have not ended the need, as when no mark can be committed.
+   */
   public Exchange open(
       List<NodeId> nodes,
       @Nullable NodeId spare,
@@ -201,7 +204,8 @@ public final class Exchanges {
     private void repeat(Request sent) {
       List<NodeId> overdue = silent();
       overdue.forEach(listener::onOverdue);
-      spare = overdue.isEmpty() ? spare : null;
+      boolean othersAreAtWork = overdue.isEmpty() && awaited.size() > 1;
+      spare = othersAreAtWork ? spare : null;
       Request small = Protocols.trailerOf(sent);
       if (small == null) {
         sendToAll();
