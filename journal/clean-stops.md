@@ -19,3 +19,7 @@ Writing it showed that a closing leader goes on counting its own flush toward a 
 **What it does not cover.** Writes that need a mark fail while two of three are down, so `may-stop` still gives no leave. After a crash the controller waits for both others, as before. A stop takes up to 2 s longer.
 
 **Tests.** `FarewellsTest` holds 200 random runs of stops, crashes, old disks and held messages to a record of all promises. `DisksTest` restarts two controllers in turn on real Ratis, one on an empty disk. The mutants are `farewell-*`.
+
+On real processes under a recording load, with one controller and one data node killed, eight clean stops onto empty, old and whole disks each ended with writes going on, 3 to 8 s after the start. No answer was wrong.
+
+The checker's `promises-with-changes` fails for any write that misses its 2 s during a hand-over, which starved cores alone have caused. So it runs last on cores of its own, like the other tests of real deadlines. Its limits, load and seed are as before. On eight cores it took 276 s, and none of the planned work cost a write or an answer.
