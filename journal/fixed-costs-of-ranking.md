@@ -103,3 +103,7 @@ The table now gives a query back before it scores thousands of survivors, and sw
 ## What is left
 
 A node with half of the shards is asked for all 20 hits. Asked for 16 it takes 0.945 of the time, and by the binomial law 0.4% of queries would have to be asked again. The coordinator has no such retry.
+
+## Comparing a build with release 0.2
+
+For 0.2, apply `perf/micro/f9b1651.patch`. Its `SEARCHES` is a text file with the options of `ranking`, its own `--dir` and no `--save`. For `--archive`, copy the `archive-*` folder there.

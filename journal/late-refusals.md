@@ -78,3 +78,29 @@ So tenfold overload misses its rate on such nodes. Its deletes and takedowns, wh
 
 Three cold nodes on two cores served only 100 to 200 a second at either priority, with the compilers taking two fifths of the time. A full node that is cold stays cold for minutes.
 What is still late is probably a collection that meets a query at its cutoff. Collections took up to 130 ms on those shared cores.
+
+## The limits on abandoned writes
+
+If your client times out and then writes the same id again, the abandoned request must not undo the newer one.
+So a node drops a write whose client has hung up, and stops a bulk where it is. Closing only the sending half of a connection, or only its TLS, counts as hanging up.
+
+A write is stored only if its client is seen to be waiting after the write has its place in the order of its id. A bulk that has been silent for 4 s first sends spaces, and stores nothing unless its connection outlasts them. On Linux for x86-64, no write begins once the node's bytes have gone unacknowledged for 9 s.
+
+A network can hide a hang-up, so a node also refuses old requests:
+
+| request | gets 429 |
+| --- | --- |
+| A single put or delete, a job, or a change of indices, aliases or templates | Once it has waited for its `timeout`, taken as at least 9 s and at most 25 s. Waits in the node, pauses of the node, and gaps of 2 s or more in the upload all count. |
+| A *slow put*: one with an id and no external version, whose upload takes over 2 s | If its id may have been written, or its index replaced, since the upload began. |
+| The rest of a bulk's puts and deletes | After 25 s without progress. |
+
+So that clients on slow links can write, a slow put may outlast the limit in the first row, unless its id is deleted or was written in the 25 s before it began.
+Heavy writing, or a replica's restart, can make a document seem newer than it is. If a slow put gets 429 for any of these reasons, send it to the same node again: it succeeds unless the id has been written meanwhile.
+
+No server can detect these cases, in which the write may still be stored:
+
+- A cut network, a proxy or the client's own buffers hide the hang-up for less time than those limits. A cut beyond a proxy, or one that began before the request's first byte, hides it for any time.
+- A proxy queues the whole request and forwards it after the client has gone. In HAProxy, `option abortonclose` prevents that, as does a put's `Expect: 100-continue` if the client waits for the answer. `if_seq_no` or an external version makes it harmless.
+- A client resends a write whose coordinator stopped. Documents without ids are then stored twice.
+
+External versions or [`if_seq_no`](../docs/guides/updates.md#conditions) make all three harmless. None can undo a takedown.

@@ -27,3 +27,18 @@ The score cursor is among them although no node sends it to another: a client ca
 
 The second build stores nothing new. A release that raises a stored format still leaves a node no way back but an empty folder,
 since the store does not wait for the feature version before it writes.
+
+## What reads each release's data
+
+| stored by | what | read by |
+| --- | --- | --- |
+| `b975c48` | Segments and manifests of version 1 | `store.legacy.LegacyMigration`, which [migrates them](../docs/operations/restarts.md#older-data-folders) |
+| `b975c48` | An unfinished restore, which is bound to no backup | `records.legacy.UnboundWrites`, `cli.legacy.UnboundRestoreCheck` |
+| `f9b1651` | A damaged segment with no spare dictionary | `store.legacy.DictionaryFinder` |
+| `aaed9320`, which was no release | The file `unindexed.1` | `store.legacy.UnindexedFile` |
+| `f9b1651`, `6880e6d3` | Searchable indexes of version 4 | `index.legacy.BucketPostings`, `index.legacy.OldestPairs` |
+| `6880e6d3` | Provisional stamps | `replication.legacy.Renumbering` |
+| `5c2822c0` | The origins of copies | `model.legacy.StoredOrigins` |
+| `622e13dd` | The holds of a restore's takedowns | `records.legacy.HeldIds` |
+
+Where older data differs by only a few lines, today's reader has them: `LogFormat` for log frames without the seal by which a frame is found after damage, `Version.outlasts` for the order of provisional stamps, `Transition` for controllers' commands without epochs, which replay as they ran, and the uses of `PartSettings.isRevised` and `AnalysisSettings.revises` for analyzers as `5c2822c0` read them, with `EARLIER_FOLDED` and `PartSettings.isThird` for those of `622e13dd`.
