@@ -30,3 +30,47 @@ It asked their 311 leaves itself, which kept it behind for good. Either change a
 With three copysets a node, every shard of such a cluster has its own. Three replicas are then paused together 0.1% of the time, which is all that the target allows. So from 200 nodes on the default is one. That bound is reckoned, and was not searched for.
 
 Real nodes, 40 to a process, formed a cluster of 237 on one machine, loaded, took a census through relays and passed the audit. They shared the machine with other work, and met no rate.
+
+## Why 453 leaves missed 12,000 while over half idle
+
+Only 500 machines could be had. [The record](runs/thousand-machines.md) has their figures: 12,000 a second was 96 to 99.6% good, and no thread was full. One cell alone had met that rate. We took it for waiting: ticks, rests, chains of hedges, and a window that follows the worst of 151 copysets.
+
+The hosts took 29% or more from a tenth of the leaves, and up to 48% from relays. With that, `PeakStudy -Dstarved=true -Dnoisy=true -Dnodes=453 -Drelays=25 -Dweight=4 -DbeatMillis=5 -Dfaults=PAUSES -Drate=12000` fits them.
+
+| | the machines | the model |
+| --- | --- | --- |
+| Median, ms | 84 to 99 | 97 to 109 |
+| Ranking; pilot; marks, ms | 73; 8; 5 | 75; 10; 4 |
+| Shards that coordinators rerouted | 3.7% | 3.6 to 4.1% |
+| Good at 12,000; at 16,000 | 96 to 99.6%; 68% | 90 to 98%; 79% |
+
+Each change below was a throwaway, tried by itself in runs of 3 s. A cell is the share that was good, for each seed that was run. In the second table both sides had the same pauses. The first has chance pauses, so two points or so are noise.
+
+| | as it is | changed |
+| --- | --- | --- |
+| No window at all | 91.1 | 93.1 |
+| The window follows a cell's best relay, and not its worst | 91.1 | 90.8 |
+| Three times the budget for hedges | 91.1 | 91.3 |
+| No rests between calls to a leaf that is behind | 91.1 | 84.2 |
+| Relays tick every 16 ms, not 10 | 91.1 | 90.8 |
+| Coordinators tick every 4 ms, not 8. The median falls by 11 ms. | 95.8 | 96.4 |
+| First hedges wait for no tick | 95.8 | 97.3 |
+| Relays take turns by their probes' round trips | 91.1, 95.8 | 88.5, 96.7 |
+| Eight cells of three relays | 91.1, 95.8 | 93.0, 96.9 |
+| Two copysets a node | 91.1, 95.8 | 68.7, 62.4 |
+
+| | as it is | changed |
+| --- | --- | --- |
+| Rests twice as long | 89.7, 93.1 | 94.5, 96.7 |
+| Half the margin before the deadline | 89.7, 93.1 | 97.5, 94.3 |
+| Silent after four usual round trips, if that is over 20 ms | 89.7, 93.1 | 91.0, 91.4 |
+| Silent after 35 ms | 89.7, 93.1, 91.7, 98.3, 90.9 | 95.6, 96.5, 92.9, 99.3, 92.4 |
+| **A job costs a leaf half as much** | 89.7, 93.1 | **99.82, 99.93** |
+| That, and silent after 35 ms | 99.82, 99.93 | 99.68, 99.89 |
+
+**Wrong guess: that it was waiting.** The mean leaf is a third busy, so a copyset needs most of a core at this rate. Among 151, some always have one replica paused or two starved. Three of the four that the slow logs named most had a host that took over half of its time, and fellows with about a quarter of theirs idle.
+Without the window, the queries that it refused are partial instead. A later silence helps where the rate is missed anyway, and costs where it is nearly met, so it was left out. Longer rests were not tried there.
+
+The logs show one thing that the model lacks. One coordinator's loop was often 30 to 70 ms late, and it had half of the sampled answers that lacked whole cells. Clients gave it nearly its full share. They hedge after 100 ms at the latest, which was the median, so their budget probably went on healthy queries. That was not tried.
+
+What would raise the rate is a cheaper job, or leaves of two cores.

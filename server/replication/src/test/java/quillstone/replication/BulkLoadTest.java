@@ -237,6 +237,23 @@ class BulkLoadTest {
   }
 
   @Test
+  void aLoadGoesOnWithoutAReplicaWhoseIndexIsLongHeldUpAndMarksOnlyThat() {
+    holdPuts(true, C);
+    var load = load("d", 1_000);
+    trio.world.runFor(10 * SECONDS);
+
+    assertThat(load.resultNow()).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(List.of(A, B, C)).map(trio::fresh).containsExactly(ALL, ALL, ShardSet.EMPTY);
+    assertThat(trio.groups().getFirst().seats())
+        .allMatch(seat -> (seat.mark() != null) == seat.node().equals(C));
+
+    holdPuts(false, C);
+    trio.world.runFor(5 * SECONDS);
+    assertThat(trio.documentsOn(C)).isEqualTo(1_000);
+    assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  @Test
   void besideSearchesALoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone() {
     search(/* slow= */ false, SECONDS);
     holdPuts(true, C);

@@ -31,6 +31,9 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, B
   /** Three or four are barely enough at 25,000 queries a second, and one may be away. */
   private static final int RELAYS_PER_CELL = 5;
 
+  /** Such a cell's relays were a third busy at 12,000 queries a second. */
+  private static final int ADVISED_CELL_LEAVES = 32;
+
   private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
 
   public ScatterSettings {
@@ -55,8 +58,8 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, B
 
   /** The relays that so many data nodes need: none while they are one cell. */
   public int relaysFor(int dataNodes) {
-    int cells = cells(Math.ceilDiv(dataNodes, 3));
-    return cells > 1 ? RELAYS_PER_CELL * cells : 0;
+    int leaves = Math.ceilDiv(dataNodes, 3);
+    return cells(leaves) > 1 ? RELAYS_PER_CELL * Math.ceilDiv(leaves, ADVISED_CELL_LEAVES) : 0;
   }
 
   /** The cells of a cluster in which a query reaches this many data nodes. */

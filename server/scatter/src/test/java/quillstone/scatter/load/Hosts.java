@@ -33,6 +33,9 @@ record Hosts(
 
   static final Hosts QUIET = new Hosts(PLAIN, PLAIN, 10 * MICROS, 0, 1, false, 0);
 
+  /** Noisy hosts are then as busy as those of journal/a-thousand-machines.md. */
+  private static final boolean STARVED = Boolean.getBoolean("starved");
+
   private static final Delay STEAL = Delay.anyScale(MILLIS / 2, 20 * MILLIS);
   private static final double MEAN_STEAL_NANOS = 5.3 * MILLIS;
   private static final Delay COLLECTION = Delay.between(20 * MILLIS, 50 * MILLIS);
@@ -70,7 +73,7 @@ record Hosts(
   }
 
   Delay latency() {
-    return Delay.between(100 * MICROS, (noisy ? 2_000 : 500) * MICROS)
+    return Delay.between(100 * MICROS, (noisy ? (STARVED ? 3_000 : 2_000) : 500) * MICROS)
         .withTail(0.005, Delay.anyScale(MILLIS, 10 * MILLIS));
   }
 
@@ -90,6 +93,7 @@ record Hosts(
     if (noisy) {
       double luck = world.random().nextDouble(0.01, 1);
       double stolen = isLeaf ? 0.03 * luck + 0.5 * StrictMath.pow(luck, 11) : luck / 4;
+      stolen = STARVED ? 0.03 * luck + 0.47 * StrictMath.pow(luck, isLeaf ? 5.5 : 3) : stolen;
       stallNowAndThen(world, loop, STEAL, MEAN_STEAL_NANOS * (1 - stolen) / stolen);
       stallNowAndThen(world, loop, COLLECTION, 10 * SECONDS);
     }
