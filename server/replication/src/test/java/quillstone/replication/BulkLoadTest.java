@@ -254,6 +254,22 @@ class BulkLoadTest {
   }
 
   @Test
+  void aLoadLeavesNoSecondReplicaBehindWhileOneIsStillCatchingUp() {
+    trio.world.fabric().drop(Trio.any(Request.Fetch.class));
+    holdPuts(true, C);
+    var _ = trio.world.await(load("d", 1_000));
+    holdPuts(false, C);
+    trio.world.runFor(20 * SECONDS);
+
+    holdPuts(true, B);
+    var load = load("e", 1_000);
+    trio.world.runFor(10 * SECONDS);
+
+    assertThat(load).isNotDone();
+    assertThat(List.of(A, B, C)).map(trio::fresh).containsExactly(ALL, ALL, ShardSet.EMPTY);
+  }
+
+  @Test
   void besideSearchesALoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone() {
     search(/* slow= */ false, SECONDS);
     holdPuts(true, C);

@@ -66,12 +66,12 @@ final class Laggards {
     this.pacer = pacer;
   }
 
-  /** The member that a load should now go on without, if the other two serve. */
+  /** The member that a load should now go on without, if the other two can be searched. */
   @Nullable NodeId outrunIn(Group group) {
     for (Seat seat : group.seats()) {
       if (isOutrun(seat.node())
           && !pacer.isBesideSearches(loop.nanos())
-          && group.seats().stream().allMatch(other -> other.equals(seat) || other.serving())) {
+          && group.seats().stream().allMatch(other -> other.equals(seat) || isWell(other))) {
         return seat.node();
       }
     }
@@ -104,6 +104,10 @@ final class Laggards {
       record.trialEndsNanos = record.outrunUntilNanos + RETRIAL_NANOS;
       record.lateBatches = 2 * LATE_PER_PROMPT;
     }
+  }
+
+  private static boolean isWell(Seat seat) {
+    return seat.serving() && seat.mark() == null;
   }
 
   private boolean isOutrun(NodeId node) {
