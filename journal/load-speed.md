@@ -60,3 +60,8 @@ Each pair ran side by side, once, and the second pair in a quieter minute. The f
 **A whole load on shared cores did not show the gain:** 300,000 documents went into three nodes on four shared cores at 12,500 and 12,400 a second, against 11,800 and 12,300. The flush's share fell from 31% to 26%, and the compiler's and the replicas' rose.
 On a quiet machine of 32 cores, with all of that day's changes, one run each gave 62,600 against 53,400, with only 18 cores busy in the nodes. So that load waits for something, and we have not found what.
 The processor's part is spread thin. Of a copy's 100 µs, the table of terms takes 10, parsing twice and cutting 8, compression 5, the inversion 5 and positions 5.
+
+## Beside `622e13dd`
+
+A load was suspected of being a seventh slower than that release's. `a620fa95` and it loaded 200,000 documents into three nodes of one core, in the order old, new, new, old, on a busy machine.
+The release took 2,620 and 2,868 a second, and the later build 3,190 and 4,370. The data nodes used 290 and 267 s of CPU against 257 and 205, start included. So it is no slower there. Six nodes on a whole machine were not compared.

@@ -24,12 +24,28 @@ So it is if the mark takes that long. At first it was not, and while the control
 
 A closed window puts its whole queue at the slowest replica, even if that is only a little slower. So `Laggards` asks for much: two batches in three, for 3 s, must take it three times as long as the other two.
 It is then outrun for 2 s, and for twice as long after each trial of half a second that it fails, up to 16 s. Two nodes that share shards are never both outrun by one coordinator.
+Nor is one while a peer of it is marked: on shared cores, two of three nodes were outrun in one load, and each fetched tens of thousands of changes.
 Beside searches nothing is outrun, since a marked replica's share of them falls on its fellows.
 
 ## What it gains
 
 In `OutrunTest`, one replica takes 200 ms for each step of its index. A load that would take 20 s at its pace takes under 6.
 
+Three real data nodes had a core each, and one was stopped for 20 ms in every 30. Each column is one load of 250,000 standard documents on a busy machine. Other work took some of those cores in the last third of the first, so the gain is overstated.
+
+| | before | after |
+| --- | --- | --- |
+| Documents a second | 1,087 | 3,042 |
+| Green after, s | 242 | 217 |
+| Changes that the starved one fetched | 0 | 448,000 |
+
+It fetched nearly every document twice, since it follows both peers and both name the same ones. Having the two pulls take a page from opposite ends should halve that, and is not built.
+
 ## What it does not do
 
-The starved replica has no less to index, so the cluster is green no sooner, and has two copies of the latest documents until then. Two starved replicas of one copyset still set the pace.
+The starved replica has no less to index, so the cluster is green hardly sooner, and has two copies of the latest documents until then. Two starved replicas of one copyset still set the pace.
+
+**On a hundred machines it was not enough.** A tenth of the archive (`a620fa95`) loaded at 125,000 documents a second while we watched, with the cluster 70% idle, which is slower than the 18 minutes before, on other hosts.
+A node that lost 60% of its time was outrun, but shared one shard with another that lost 38%, which then set the pace. With three copysets a node such a pair is three times as likely. Outrunning each of them in the copysets that they do not share is the next thing to try.
+
+The promise that a load marks no live replica is dropped. Its test, `aLoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone`, keeps its scene in `BulkLoadTest` and asserts what holds now. The old assertions hold beside searches, in a second test.
