@@ -78,7 +78,28 @@ Both builds ran side by side for 300 s on four busy cores, once, with 1,000 writ
 
 **The aims of 0.7 and 0.8 are missed.** No limit binds at this size, so both builds keep a large segment, a middle one and a few small ones. Hits were equal under equal statistics. The builds count 4 of the passages' 55 million words differently, by design. All are one word, "Kaʻahumanu", in four copies of one passage: a new index has [the third reading](the-third-reading.md#the-okina), which stacks two terms for it. This build counts 4 fewer with the former reading, and no other document differs.
 
-Six million documents were not run. Nor was an erasure of 2.2 million timed: other programs starved that run, whose collections then grew to seconds, and we did not prove that its queued searches were the only cause.
+A first erasure of 2.2 million was starved by other programs, and its collections grew to seconds. We did not prove that its queued searches were the only cause. With no searches, one thread later erased 20,000 takedowns from all three segments in 66 s, with 74 s of CPU.
+
+## Ten minutes against 622e13dd
+
+Each pair of builds loaded a store side by side, and at once served it for 600 s with one erasure. That was done once, on four cores that the three smaller pairs shared. The newer build is `ec7b0b4c` for 6 million, and for the others a later one with more changes to ranking. Both have [the larger buffers](cost-of-the-young.md).
+Only a tenth or a twentieth of the searches were run, so each paid for waking a thread and for cold caches. That pulls the ratios towards 1, and two such processes can differ by 8% for no reason.
+
+| each cell is `622e13dd`, then the newer | 6 million in 3 shards | 500,000, no floor | of real passages | hedges of 5 shards in 500 |
+| --- | --- | --- | --- | --- |
+| Writes a second | 20 | 1,000 | 1,000 | 1,000 |
+| µs a search | 693; 798 | 489; 476 | 454; 431 | 185; 174 |
+| Its share of all other work, µs | 40; 77 | 79; 77 | 59; 57 | 75; 77 |
+| **Both together; the aim** | **1.19; 0.65** | **0.97; 0.7** | **0.95; 0.8** | **0.96; 0.6** |
+| The load, s | 530; 449 | 133; 120 | 83; 85 | 121; 124 |
+| Opening the store and one search, s | 10.0; 2.3, on cores that other loads filled | 0.15; 0.17 | 0.19; 0.25 | 0.21; 0.19 |
+
+**All four aims are missed, and 6 million documents are worse off than before.** The hits were equal, but for the passages, whose statistics differ as above. We did not compare those again under equal statistics.
+
+The large store had a heap of 4 GB, 10 GB for its segments, a disk of 30 GB of which it used 19, and its own best hit as the floor.
+
+- **Its load leaves more to do.** `622e13dd` had three segments of 1.6 million a minute later, and had settled after four. The newer build merges 12 flushes at a time, then parts of 650,000 to 880,000, and only then segments of 1.6 million. That is one more pass, and it was still merging after ten minutes: 371 s of CPU against 188, and 195 against 272 during the load. The small steps suit three copysets of 730,000, and should grow with a copyset that is several times as large. That is not built.
+- **With as many segments, its searches still took a tenth longer.** They ran beside merges, with little memory to spare. We did not trace it.
 
 ## Not built
 
