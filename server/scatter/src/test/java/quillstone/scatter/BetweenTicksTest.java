@@ -44,6 +44,8 @@ class BetweenTicksTest {
     assertThat(sent).isEmpty();
 
     read.complete(marks(2));
+    cluster.world.runFor(3 * MILLIS);
+    assertThat(sent).as("the pilot waits for no long tick").isNotEmpty();
     cluster.assertExact(all(2), cluster.world.await(answer));
     assertThat(sent).hasSize(40).allMatch(each -> each.evidence.equals(marks(2)));
     assertThat(sent).filteredOn(each -> each.limit < 20).hasSize(2);
