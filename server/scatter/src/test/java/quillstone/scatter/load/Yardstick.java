@@ -35,6 +35,9 @@ record Yardstick(
   /** Each simulated search costs as much as so many real ones, which shortens a run. */
   private static final int WEIGHT = Integer.getInteger("weight", 2);
 
+  /** As in {@code bench faults}, the other faults come without slow shards. */
+  private static final List<PeakFault> SLOW_SHARDS = List.of(PeakFault.NONE, PeakFault.PAUSES, PeakFault.EPISODES);
+
   private static final Shape SHAPE =
       new Shape(
           27,
@@ -50,12 +53,11 @@ record Yardstick(
               ScatterSettings.DEFAULT.pilotLeaves(),
               FixedBeat.of(Long.getLong("beatMillis", 15) * MILLIS)));
 
-  /** As in {@code bench faults}, only the rows without a fault and with pauses have slow shards. */
   static Yardstick run(int rate, PeakFault fault, int seconds, long seed) {
     var cluster = new ModelCluster(SHAPE, Hosts.yardstick(WEIGHT), seed);
     for (ModelNode node : cluster.dataNodes.values()) {
       node.setSlowness(StrictMath.pow(2, cluster.world.random().nextDouble(-0.5, 0.5)));
-      node.setSlowShare(fault == PeakFault.NONE || fault == PeakFault.PAUSES ? 0.01 : 0);
+      node.setSlowShare(SLOW_SHARDS.contains(fault) ? 0.01 : 0);
       node.runUrgentFirst();
     }
     var clients = new Clients(cluster, rate / 2.0 / WEIGHT);
