@@ -76,6 +76,7 @@ The old pilot lost much of that: its floor was the 160th hit, its shards were ra
 It runs from three leaves while the beat is on. An idle cluster still takes short lists, and one round.
 
 - **It must now wait for the marks,** since its hits are served. That costs a wide cluster about 4 ms. Running it beside the read, and keeping it if the marks had not changed, was not built: a mark can be set and cleared in between.
+- **It adds a round,** so `BeatTest`'s limit rose by one leaf's time, from 15 to 18 ms.
 - **Its slow shards need no hedge.** They are ranked with the rest, often within a job that goes anyway.
 - **The tick no longer waits for pilots,** which took a class away. With pilots charged to the pace, the ranking waited 3.5 ms for its tick in simulation, so they are not.
 - Where text is dear, as snippets are, a pilot is still thrown away, and is sent only from 16 leaves.

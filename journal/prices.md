@@ -38,6 +38,29 @@ The aim fell with each search that ran out of time, and then rose by a hundredth
 
 Nearly all partial answers of `OverloadTest` behind relays came from the flood's first 50 ms, when places came free before any relay had told of its queue. A place is now held for twice a short queue, which took them from 128 to 39 in a run. Holding it until a later search has ended did better still, but refused searches behind a slow copyset.
 
+## Fewer hedges
+
+A query's hedges already carry the best floor, and share jobs where one tick's cover holds several of their copysets. At a later rate and with pilots, where the kept design missed 1.3 to 1.5%:
+
+| | missed | hedges and pilots a search | shard searches |
+| --- | --- | --- | --- |
+| As kept | 1.54% | 8.8 | 102.8% |
+| Hold a search's hedges until all its first jobs have answered | 1.37%, and 5 ms on the median | 8.2 | 103.2% |
+| Hedge no queued job before five times its search's pace | 1.22% | 8.6 | 102.5% |
+| Nor before 65 ms | 0.81% | 8.4 | 101.9% |
+
+None was kept. The first saves about 1% of the search time. On real machines hedges of queued jobs were only 0.24% of the shard searches, so the others have little to gain there.
+
+## What is left
+
+On the yardstick the row with pauses then had 99.79%, and its misses came in eight bursts. Its timetable shows two or more data nodes paused at once in five of them, and in three of those they shared a copyset. Several coordinators were paused together in two.
+
+With slow shards a survivor runs its copyset's job, slow pieces and hedges for every search. In the model that is 250 µs, so an average machine can carry about 27,000 a second, and the slowest 19,000. No routing changes that. Without slow shards the limits are 37,000 and 26,000.
+
+The commit "Try making a copyset's last leaf dear at once" relieves a survivor before any queue forms. With two replicas paused for 300 ms each second, it missed 4.2 and 2.3% where the tolls alone missed 4.4 and 2.4%, so it was taken out. Smaller copysets would help more.
+
+By calculation all the model's cores could serve about 37,000 a second with today's jobs, and 41,000 with the fewest possible. It misses 1.4% at 32,000. `bin/test 'PeakStudy#yardstick' -Dfaults=PAUSES -Drate=32000` runs it.
+
 ## The refused writes
 
 They were no fault of replication. The stopped rack had two of the ten coordinators, and [a coordinator that wakes](bugs/fresh-writes-get-429-after-a-long-pause.md) refuses writes for 2 s, since a proxy may have held them. That makes 2,400 by arithmetic. The Java client knows that it is still waiting, and now takes such a write to another coordinator.

@@ -46,13 +46,9 @@ final class Cover {
   private static final int LEAVES_TRIED = 512;
   private static final long SILENT_PRICE_NANOS = MILLISECONDS.toNanos(2_000);
 
-  /** The last leaf of a copyset is this much dearer at once, since a pause is over before a toll. */
-  private static final long SURVIVOR_NANOS = MILLISECONDS.toNanos(60);
-
   private final List<ShardQueue> queues;
   private final List<Peer> leaves;
   private final int[][] queuesOfLeaves;
-  private final boolean[] survivors;
   private final long[] tolls;
   private final long[] prices;
   private final double[] costs;
@@ -75,7 +71,6 @@ final class Cover {
         held.values().stream()
             .map(its -> its.stream().mapToInt(queue -> queue).toArray())
             .toArray(int[][]::new);
-    survivors = new boolean[leaves.size()];
     tolls = new long[leaves.size()];
     prices = new long[leaves.size()];
     costs = new double[leaves.size()];
@@ -123,7 +118,7 @@ final class Cover {
         needed[leaf] |= left[queue] == 1;
       }
       for (int queue : queuesOfLeaves[leaf]) {
-        if (needed[leaf] && !(survivors[leaf] && left[queue] > 1)) {
+        if (needed[leaf]) {
           cheapest[queue] = Math.min(cheapest[queue], costs[leaf]);
         } else {
           left[queue]--;
@@ -143,14 +138,12 @@ final class Cover {
   private long priceNanos(int leaf, long nowNanos) {
     Peer peer = leaves.get(leaf);
     long riskNanos = 0;
-    survivors[leaf] = false;
     for (int queue : queuesOfLeaves[leaf]) {
-      survivors[leaf] |= queues.get(queue).restsOn(peer, nowNanos);
       riskNanos = Math.max(riskNanos, queues.get(queue).riskNanos(peer));
     }
     // This asker's backlog counts twice, since it is the freshest sign of all the others'.
     long backlogNanos = peer.costNanos(peer.calls.queuedShards());
-    peer.surchargeNanos = tolls[leaf] + backlogNanos + (survivors[leaf] ? SURVIVOR_NANOS : 0);
+    peer.surchargeNanos = tolls[leaf] + backlogNanos;
     long nanos = peer.lateNanos(nowNanos) + backlogNanos + peer.surchargeNanos + riskNanos;
     return peer.is(State.SILENT, nowNanos)
         ? SILENT_PRICE_NANOS

@@ -183,11 +183,6 @@ final class ShardQueue {
         && !any(peer -> peer.liveness.isNear(nowNanos));
   }
 
-  /** Whether all the leaf's fellows are silent. */
-  boolean restsOn(Peer leaf, long nowNanos) {
-    return !any(peer -> isFellow(peer, leaf, nowNanos));
-  }
-
   /** Whether a fellow of the leaf has no queue as long as this. */
   boolean hasFellowWithin(long waitNanos, Peer slow, long nowNanos) {
     return any(

@@ -36,7 +36,8 @@ record Yardstick(
   private static final int WEIGHT = Integer.getInteger("weight", 2);
 
   /** As in {@code bench faults}, the other faults come without slow shards. */
-  private static final List<PeakFault> SLOW_SHARDS = List.of(PeakFault.NONE, PeakFault.PAUSES, PeakFault.EPISODES);
+  private static final List<PeakFault> SLOW_SHARDS =
+      List.of(PeakFault.NONE, PeakFault.PAUSES, PeakFault.EPISODES);
 
   private static final Shape SHAPE =
       new Shape(
