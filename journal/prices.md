@@ -36,7 +36,7 @@ The aim fell with each search that ran out of time, and then rose by a hundredth
 
 **Wrong guess: that a longer aim would ride out a pause.** With 115 ms in place of 100, misses went from 1.18% to 1.67%. With 130 they went from 1.9% to 4.5%. A search is done only when the slowest of 12 jobs and then up to three rounds of hedges are, so its p99 is twice its mean, and the deadline has no slack at a mean of 100.
 
-Nearly all partial answers of `OverloadTest` behind relays came from the flood's first 50 ms, when places came free before any relay had told of its queue. A place is now held for twice a short queue, which took them from 128 to 39 in a run. Holding it until a later search has ended did better still, but refused searches behind a slow copyset.
+Nearly all partial answers of `OverloadTest` behind relays came from the flood's first 50 ms, when places came free before any relay had told of its queue. A place is now held for twice a short queue, which took them from 128 to 37 in a run. Holding it until a later search has ended did better still, but refused searches behind a slow copyset.
 
 ## Fewer hedges
 
@@ -53,7 +53,7 @@ None was kept. The first saves about 1% of the search time. On real machines hed
 
 ## What is left
 
-On the yardstick the row with pauses then had 99.79%, and its misses came in eight bursts. Its timetable shows two or more data nodes paused at once in five of them, and in three of those they shared a copyset. Several coordinators were paused together in two.
+On the yardstick the row with pauses then had 99.79%, and its misses came in eight bursts. Its timetable shows two or more data nodes paused at once in six of them, and in three of those they shared a copyset. Several coordinators were paused together in two.
 
 With slow shards a survivor runs its copyset's job, slow pieces and hedges for every search. In the model that is 250 µs, so an average machine can carry about 27,000 a second, and the slowest 19,000. No routing changes that. Without slow shards the limits are 37,000 and 26,000.
 
