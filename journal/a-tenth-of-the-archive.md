@@ -40,3 +40,7 @@ Their hosts took 9% of a data node's time on average, and about half from the wo
 - **A rebuild is three times as fast** as in the rehearsal, now that merges and erasure yield to copies.
 
 **Wrong guess.** That a rehearsal on nine machines predicts a hundred. It predicted the disk and the memory to within 1%. But among a hundred some are always starved, and both the load and the searches go at their pace.
+
+## Three copysets a node
+
+**The question.** Does a node in three copysets, with one large segment for each, free the cluster from its weakest machines? Does a load now outrun a starved replica? And what does a query cost at this size, which decides what the whole archive needs? Smaller clusters gave neither the floor of a hundred shards nor their share of starved hosts.
