@@ -43,3 +43,25 @@ What that says to do:
 ## With the kept pilot, prices and a core for each search thread
 
 **The question.** Each of the three gained in a replay, a model or on four cores. Do they carry the yardstick to 25,000 in all five rows?
+
+`118270a8`, one run, on machines without AVX-512 whose hosts stole 3%. They are not those of the table above, so the two cannot be compared closely. Answers were checked, and not audited.
+
+| from 60 s after the load, slow shards and pauses, 30 s each | good | median and p99, ms |
+| --- | --- | --- |
+| 16,000 | 98.01% | 87, 193 |
+| 22,000 | 99.70% | 78, 168 |
+| 25,000 | 98.11% | 95, 200 |
+| 25,000 | 99.96% | 78, 157 |
+
+| row at 25,000 and 6,000 | seconds | good | refused; partial; late | median and p99, ms | also |
+| --- | --- | --- | --- | --- | --- |
+| Slow shards and pauses | 180 | **99.79%** | 6,018; 3,298; 320 | 83, 167 | No write refused |
+| A rack stopped | 30 | 99.999% | 0; 3; 0 | 40, 85 | No write refused. **111%** of the shard searches in the busiest second |
+| A rack behind | 42 | 99.999% | 0; 5; 0 | 42, 90 | |
+| Stalls and cuts | 60 | 99.999% | 0; 5; 0 | 41, 93 | |
+| Two replicas killed | 60 | 99.998% | 0; 21; 0 | 41, 84 | 8,728 writes refused and 13 failed, which is the share of the shards without a majority |
+
+In the first row a data machine's 8 cores went to searching (4.75), indexing and merging (0.51), sending (0.57), other work (0.34), the host (0.21) and idleness (1.62). That is 6.7 ms a query, of which 5.1 search, against this ranker's limit of about 3.
+A complete answer waited 6 ms to start, 3 for the marks, 14 for its pilot and 49 for its ranking.
+
+**The machines are no longer the limit, and the tail is.** Nine misses in ten came in eight bursts of one or two seconds.
