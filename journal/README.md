@@ -32,6 +32,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Where a bulk load waits](bulk-loads.md)
 - [One derived codec for every message and record](wire-format.md)
 - [Testing an upgrade before there is a next release](rolling-upgrades.md)
+- [A load outruns a starved replica](outrunning-a-replica.md)
 
 ## Controllers and membership
 
@@ -57,6 +58,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Why five controllers formed no cluster of 975 nodes](thousand-nodes.md)
 - [When a node starts to search, and how it stops](starting-and-stopping.md)
 - [What a restart and a rebuild wait for](restarts-and-rebuilds.md)
+- [A controller that stopped cleanly rejoins while another is away](clean-stops.md)
 
 ## The query path
 
@@ -83,6 +85,10 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Longer rounds on a full machine](pace-of-a-full-machine.md)
 - [Where a whole query's time goes](end-to-end-speed.md)
 - [Why more machines gave less goodput](wide-clusters.md)
+- [Choose each tick's leaves by price](prices.md)
+- [Whose late answers they were](late-answers.md)
+- [A core for each search thread](cores-for-searches.md)
+- [A thousand machines](a-thousand-machines.md)
 
 ## Overload
 
@@ -126,6 +132,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [`more_like_this`, from three plain searches](more-like-this.md)
 - [The clients' own tutorials, run unchanged](clients-tutorials.md)
 - [Choose the snippets first, and cut only those](choosing-snippets.md)
+- [What is left to gain inside the ranker](limits-of-the-ranker.md)
 
 ## Storage and memory
 
@@ -150,6 +157,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Staying alive and fast under a memory limit](index-larger-than-memory.md)
 - [Forty million tombstones in a shard](years-of-tombstones.md)
 - [Leads in the storage engine that were ruled out](storage-leads-ruled-out.md)
+- [What the young documents cost a large node](cost-of-the-young.md)
 
 ## Takedowns, backups and security
 
@@ -189,6 +197,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Scrolls and points in time without snapshots](walks-without-snapshots.md)
 - [Years, wildcards, colons and ids in the search box](reading-the-search-box.md)
 - [The console keeps its state in its address](console-state-in-the-address.md)
+- [Percolation](percolation.md)
+- [Options that archives send](options-that-archives-send.md)
 
 ## The JVM
 
@@ -216,6 +226,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Making loosened tests strict again](loosened-tests.md)
 - [A layout that shows the design](layout.md)
 - [Every parameter is read, or cannot change the result](parameters-checked.md)
+- [Cheaper checks](cheaper-checks.md)
 
 ## Workloads and trials at scale
 
@@ -234,6 +245,9 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 The records behind [the manual's figures](../docs/performance.md), and the older runs.
 
+- [Where the time goes](runs/where-the-time-goes.md)
+- [1,000 machines](runs/thousand-machines.md)
+- [Cold nodes, and the cost of a query outside its search](runs/cold-nodes-and-overhead.md)
 - [The yardstick](runs/yardstick.md)
 - [One machine, with the beat and the table of all words](runs/one-machine-with-the-beat.md)
 - [The promises, checked after the latest fixes](runs/last-check-of-the-promises.md)
