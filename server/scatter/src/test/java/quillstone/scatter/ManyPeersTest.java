@@ -92,7 +92,8 @@ class ManyPeersTest {
 
     cluster.assertExact(ALL, cluster.search(ALL));
 
-    assertThat(cluster.count("shards.asked", "by", "relay", "reason", "first")).isEqualTo(44);
+    // The pilot takes two shards straight to their leaves.
+    assertThat(cluster.count("shards.asked", "by", "relay", "reason", "first")).isEqualTo(42);
   }
 
   @Test
