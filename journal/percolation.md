@@ -17,3 +17,5 @@
 **Figures.** 100,000 query strings of two or three words, phrases, case names and prefixes from real text, over two fields under a court site's analyzers. Three nodes of 900 MB and the client had four cores of a busy machine. In five rounds of 60 opinions, the median took 20 to 37 ms, and the 90th percentile 97 to 252. So **long opinions miss the target.** They match up to 5,454 searches, each of which is parsed and run. In an earlier profile of a node, a quarter of the samples were parsing and a quarter the shards' look-up of keys. A seventh went on prefixes, since a buffer made for loading has no index of them, so the ordinary one is now used.
 
 **Left out.** A match scores 1, and not as its search would. No parsed search is cached, since that would outlive a takedown. OpenSearch's percolator is not on Maven Central, so the answers were compared only with searches of an index of the same documents (`PercolationTest`).
+
+**What a tester found.** With edits under way and partial answers allowed, 35 of 1,593 answers lacked an alert and said that they were whole: the last round was skipped for any such request, and now only for an answer that is partial. A search that was edited into one that had also matched kept its old slots. One document's words pushed another's out of a prefix's 50, so a pattern that is cut is now resolved for each document. A document's slot served as its id. And `{"match_all": {}}` has no value, so a dynamic template did not map it.

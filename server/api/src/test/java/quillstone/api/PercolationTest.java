@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,10 +17,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
+import quillstone.api.mapping.MappingJson;
+import quillstone.api.mapping.PutValidator;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Key;
 import quillstone.model.document.Write;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
 
@@ -32,6 +36,7 @@ class PercolationTest {
        'mappings': {'properties': {'query': {'type': 'percolator'}, 'owner': {'type': 'keyword'},
         'title': {'type': 'text', 'analyzer': 'own'}, 'court': {'type': 'keyword'}, 'n': {'type': 'long'}, 'at': {'type': 'date'},
         'body': {'type': 'text', 'analyzer': 'english', 'fields': {'exact': {'type': 'text'}}}}}}""";
+  private static final String SAVED = "{\"query\": {\"match\": {\"body\": \"%s\"}}}";
   private static final List<String> WORDS =
       List.of(
           "lease",
@@ -207,17 +212,8 @@ class PercolationTest {
   void aSearchThatIsEditedBetweenTheRoundsAlertsAsItIsNow(String word, int alerted)
       throws IOException {
     try (var alerts = MappedIndex.of(MAPPING)) {
-      String saved = "{\"query\": {\"match\": {\"body\": \"%s\"}}}";
-      ok(alerts.call("PUT /archive/_doc/1", saved.formatted("lease")));
-      var rounds = new AtomicInteger();
-      alerts.archive.onSearch =
-          _ -> {
-            if (rounds.incrementAndGet() == 2) {
-              alerts.archive.afterReads.add(
-                  new Write(Action.PUT, "1", 0, saved.formatted(word).getBytes(UTF_8)));
-              var _ = alerts.archive.get(List.of("1"), 0);
-            }
-          };
+      ok(alerts.call("PUT /archive/_doc/1", SAVED.formatted("lease")));
+      editAfterTheFirstRound(alerts, word);
 
       assertThat(
               alerts.hits("{'percolate': {'field': 'query', 'document': {'body': 'lease rent'}}}"))
@@ -242,6 +238,95 @@ class PercolationTest {
       assertThat(alerts.call("PUT /archive/_doc/1", "{'query': " + query + "}").status())
           .isEqualTo(400);
     }
+  }
+
+  @Test
+  void anEditCostsNoAlertInAWholeAnswerThatMightHaveBeenPartial() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", SAVED.formatted("lease")));
+      editAfterTheFirstRound(alerts, "rent");
+
+      Reply reply =
+          alerts.call(
+              "POST /archive/_search?allow_partial_search_results=true",
+              "{'query': {'percolate': {'field': 'query', 'document': {'body': 'lease rent'}}}}");
+      assertThat(ok(reply).at("/hits/hits")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aSearchThatIsEditedIntoAnotherReadersShowsItsNewSlots() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", SAVED.formatted("lease")));
+      ok(alerts.call("PUT /archive/_doc/2", SAVED.formatted("rent")));
+      editAfterTheFirstRound(alerts, "rent");
+
+      assertThat(slotsOfTheFirstHit(alerts, List.of("{'body': 'lease'}", "{'body': 'rent'}")))
+          .isEqualTo("[1]");
+    }
+  }
+
+  @Test
+  void theOtherDocumentsOfARequestPushOutNoWordOfAPrefix() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(
+          alerts.call(
+              "PUT /archive/_doc/1", "{'query': {'match_phrase_prefix': {'body': 'rent d'}}}"));
+      var documents = new ArrayList<>(List.of("{'body': 'rent due'}"));
+      for (int i = 0; i < 60; i++) {
+        documents.add("{'body': 'docket%d'}".formatted(i));
+      }
+
+      assertThat(slotsOfTheFirstHit(alerts, documents)).isEqualTo("[0]");
+    }
+  }
+
+  @Test
+  void onlyAStoredDocumentHasAnId() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", "{'query': {'ids': {'values': ['0']}}}"));
+      ok(alerts.call("PUT /archive/_doc/2", "{'query': {'ids': {'values': ['filing']}}}"));
+      ok(alerts.call("PUT /archive/_doc/filing", "{'body': 'lease'}"));
+
+      assertThat(alerts.hits("{'percolate': {'field': 'query', 'document': {}}}")).isEmpty();
+      assertThat(
+              alerts.hits("{'percolate': {'field': 'query', 'index': 'archive', 'id': 'filing'}}"))
+          .containsExactly(2);
+    }
+  }
+
+  @Test
+  void aSearchWithNoValueInItGainsTheFieldOfItsTemplate() {
+    Mapping mapping =
+        MappingJson.parse(
+            """
+            {"mappings": {"dynamic": true,
+              "dynamic_templates": [{"saved": {"match": "query", "mapping": {"type": "percolator"}}}]}}"""
+                .getBytes(UTF_8));
+    var put = new Write(Action.PUT, "1", 0, "{\"query\": {\"match_all\": {}}}".getBytes(UTF_8));
+
+    assertThat(PutValidator.extendedFor(mapping, Map.of(), List.of(put)).field("query"))
+        .isNotNull();
+  }
+
+  private static void editAfterTheFirstRound(MappedIndex alerts, String word) {
+    var rounds = new AtomicInteger();
+    alerts.archive.onSearch =
+        _ -> {
+          if (rounds.incrementAndGet() == 2) {
+            alerts.archive.afterReads.add(
+                new Write(Action.PUT, "1", 0, SAVED.formatted(word).getBytes(UTF_8)));
+            var _ = alerts.archive.get(List.of("1"), 0);
+          }
+        };
+  }
+
+  private static String slotsOfTheFirstHit(MappedIndex alerts, List<String> documents)
+      throws IOException {
+    String search = "{'sort': '_id', 'query': {'percolate': {'field': 'query', 'documents': %s}}}";
+    return ok(alerts.call("POST /archive/_search", search.formatted(documents)))
+        .at("/hits/hits/0/fields/_percolator_document_slot")
+        .toString();
   }
 
   private String query(int depth) {

@@ -11,10 +11,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import quillstone.index.analysis.AnalysisMeter;
 import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.analysis.TokenList;
 import quillstone.index.buffer.WriteBuffer;
 import quillstone.index.segment.Deletions;
 import quillstone.index.segment.FieldIndex;
@@ -28,7 +32,6 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
-import quillstone.model.search.QueryDraft;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.WordPattern;
 import quillstone.search.account.SearchAccount;
@@ -77,8 +80,9 @@ public final class HeldDocuments {
   private final SegmentView view;
   private final Map<String, List<Query.Term>> termsByField = new HashMap<>();
 
-  /** The sources must be valid. The account is charged for as long as this is held. */
-  public HeldDocuments(Mapping mapping, List<byte[]> sources, SearchAccount account) {
+  /** The sources, by id, must be valid. The account is charged for as long as this is held. */
+  public HeldDocuments(
+      Mapping mapping, SequencedMap<String, byte[]> sources, SearchAccount account) {
     collection = new CollectionSpec("held", 1, mapping);
     var analyzer = new DocumentAnalyzer(mapping);
     var buffer = new WriteBuffer(mapping, null);
@@ -91,12 +95,12 @@ public final class HeldDocuments {
               charged[0] = bytes;
               return bytes;
             });
-    for (byte[] source : sources) {
-      Key key = Key.of(Integer.toString(held.size()), 1);
-      held.add(new Held(key.id().getBytes(UTF_8), source));
-      analyzed.add(analyzer.analyze(source, meter));
-      buffer.add(key, analyzed.getLast());
-    }
+    sources.forEach(
+        (id, source) -> {
+          held.add(new Held(id.getBytes(UTF_8), source));
+          analyzed.add(analyzer.analyze(source, meter));
+          buffer.add(Key.of(id, 1), analyzed.getLast());
+        });
     view = new SegmentView(buffer.snapshot(), Deletions.NONE);
   }
 
@@ -104,12 +108,30 @@ public final class HeldDocuments {
     return analyzed;
   }
 
-  /** The places of those that the query matches. */
+  /** The places of those that the query matches, each as if it were the only one. */
   public BitSet matches(Query query, SearchAccount account) {
+    if (DraftResolver.draftsOf(query).isEmpty()) {
+      return run(query, account);
+    }
+    DraftResolver shared =
+        resolverOf(query, name -> termsByField.computeIfAbsent(name, this::termsOf), account);
+    Query resolved = shared.resolve(query);
+    if (shared.cutTerms() == 0 || held.size() == 1) {
+      return run(resolved, account);
+    }
+    // One document's terms may have pushed another's out of a pattern.
+    var found = new BitSet();
+    for (int place = 0; place < held.size(); place++) {
+      found.set(place, run(resolvedFor(place, query, account), account).get(place));
+    }
+    return found;
+  }
+
+  private BitSet run(Query resolved, SearchAccount account) {
     var plan =
         new QueryPlan(
             collection,
-            new Query.ConstantScore(resolved(query, account)),
+            new Query.ConstantScore(resolved),
             Statistics.NONE,
             (_, docs) -> Arrays.stream(docs).mapToObj(held::get).toList(),
             account,
@@ -126,27 +148,44 @@ public final class HeldDocuments {
       int place, Query query, List<Fetch.Highlight> wanted, SearchAccount account) {
     List<Fetch.Highlight> plain =
         wanted.stream()
-            .map(it -> it.query() == null ? it : it.of(it.field(), resolved(it.query(), account)))
+            .map(
+                it ->
+                    it.query() == null
+                        ? it
+                        : it.of(it.field(), resolvedFor(place, it.query(), account)))
             .toList();
-    return new Highlighter(collection.mapping(), resolved(query, account), plain, account)
+    return new Highlighter(collection.mapping(), resolvedFor(place, query, account), plain, account)
         .snippets(held.get(place).body);
   }
 
-  /** Each pattern stands for the closest terms of these documents. */
-  private Query resolved(Query query, SearchAccount account) {
-    List<QueryDraft> drafts = DraftResolver.draftsOf(query);
-    if (drafts.isEmpty()) {
-      return query;
-    }
+  private Query resolvedFor(int place, Query query, SearchAccount account) {
+    return resolverOf(query, name -> termsOf(place, name), account).resolve(query);
+  }
+
+  /** Each pattern stands for the closest of its field's terms. */
+  private static DraftResolver resolverOf(
+      Query query, Function<String, List<Query.Term>> termsOfField, SearchAccount account) {
     var found = new LinkedHashMap<Query.Term, Long>();
-    for (WordPattern pattern : DraftResolver.patternsOf(drafts)) {
-      List<Query.Term> terms = termsByField.computeIfAbsent(pattern.field(), this::termsOf);
+    for (WordPattern pattern : DraftResolver.patternsOf(DraftResolver.draftsOf(query))) {
+      List<Query.Term> terms = termsOfField.apply(pattern.field());
       account.poll((long) Byte.SIZE * terms.size());
       pattern
           .choose(terms)
           .forEach(it -> found.put(new Query.Term(pattern.field(), it.text()), 1L));
     }
-    return new DraftResolver(Statistics.NONE, new Statistics(Map.of(), found)).resolve(query);
+    return new DraftResolver(Statistics.NONE, new Statistics(Map.of(), found));
+  }
+
+  private List<Query.Term> termsOf(int place, String name) {
+    int number = collection.mapping().numberOf(name);
+    if (number < 0 || !(analyzed.get(place).field(number) instanceof TokenList tokens)) {
+      return List.of();
+    }
+    var text = new BytesRef();
+    return IntStream.range(0, tokens.length())
+        .mapToObj(token -> new Query.Term(name, tokens.textOf(token, text).utf8ToString()))
+        .distinct()
+        .toList();
   }
 
   private List<Query.Term> termsOf(String name) {

@@ -165,7 +165,10 @@ final class UnknownFields {
         ObjectNode definition = guesser.ofObject(path);
         boolean unfit =
             parent.depth >= MAX_DEPTH || (definition != null && !FieldGuesser.isObject(definition));
-        if (unfit && !skipFindingValue()) {
+        // A saved search is a value, even if it is only {"match_all": {}}.
+        boolean isQuery =
+            definition != null && definition.path("type").asText().equals(FieldJson.PERCOLATOR);
+        if (unfit && !isQuery && !skipFindingValue()) {
           return null;
         }
         requireDepth(parent, path);

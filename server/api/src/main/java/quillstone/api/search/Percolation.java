@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import quillstone.analysis.AnalysisDeadline;
 import quillstone.analysis.InvalidValueException;
@@ -40,6 +42,9 @@ final class Percolation {
   /** It keeps the JSON and not the query, which may be a hundred times as large. */
   private record Match(byte[] json, BitSet slots) {}
 
+  /** A saved search that matched, as it was when it was tried. */
+  private record Alert(Match match, long version) {}
+
   final Index index;
   final Percolate clause;
 
@@ -49,12 +54,14 @@ final class Percolation {
   private final Mapping mapping;
   private final SourceParser saved;
   private final long nowMillis = System.currentTimeMillis();
-  private final List<byte[]> sources = new ArrayList<>();
+
+  /** By id, in the order of their slots. */
+  private final SequencedMap<String, byte[]> sources = new LinkedHashMap<>();
 
   /** By digest, since many readers save the same search. */
   private final Map<String, Match> tried = new HashMap<>();
 
-  private final Map<String, Match> matchesById = new LinkedHashMap<>();
+  private final Map<String, Alert> matchesById = new LinkedHashMap<>();
   private @Nullable HeldDocuments documents;
   private boolean finished;
 
@@ -65,11 +72,13 @@ final class Percolation {
     saved = new SourceParser(mapping, clause.field()::equals);
     int shards = index.spec().shardCount();
     coverage = new Coverage(shards, ShardSet.range(0, shards));
-    clause.documents().forEach(document -> sources.add(JsonTrees.bytesOf(document)));
+    // These have no ids, so they get such as no saved search names.
+    String start = Long.toHexString(ThreadLocalRandom.current().nextLong()) + " ";
+    clause.documents().forEach(it -> sources.put(start + sources.size(), JsonTrees.bytesOf(it)));
   }
 
-  void addStored(byte[] source) {
-    sources.add(source);
+  void addStored(Hit document) {
+    sources.put(document.id(), document.source());
   }
 
   /** Analyzes the documents, and gives what finds the saved searches that are to be tried. */
@@ -103,7 +112,7 @@ final class Percolation {
                   });
           if (!match.slots.isEmpty()) {
             kept.charge(ENTRY_BYTES);
-            matchesById.put(candidate.id(), match);
+            matchesById.put(candidate.id(), new Alert(match, candidate.version()));
           }
         });
   }
@@ -122,12 +131,26 @@ final class Percolation {
   }
 
   /**
-   * Finds the matches that have been given an untried query since. Null if there are no matches.
+   * Finds the matches that have been given an untried query since, and those among the hits that
+   * have been given any other. Null if there are no matches.
    */
-  @Nullable Query edited() {
-    return matchesById.isEmpty()
-        ? null
-        : shown(new Query.Bool(List.of(), List.of(), List.of(ids()), List.of(digests()), 0));
+  @Nullable Query edited(List<Hit> hits) {
+    if (matchesById.isEmpty()) {
+      return null;
+    }
+    var kinds = new ArrayList<>(List.of(except(ids(), digests())));
+    for (Hit hit : hits) {
+      Alert alert = matchesById.get(hit.id());
+      if (alert != null && alert.version != hit.version()) {
+        var own = new Query.Term(clause.field().name(), SavedQueryTerms.digestOf(alert.match.json));
+        kinds.add(except(new Query.Ids(List.of(hit.id())), own));
+      }
+    }
+    return shown(new Query.Bool(List.of(), kinds, List.of(), List.of(), 0));
+  }
+
+  private static Query except(Query some, Query others) {
+    return new Query.Bool(List.of(), List.of(), List.of(some), List.of(others), 0);
   }
 
   /**
@@ -142,10 +165,11 @@ final class Percolation {
       HitNotes notes,
       Map<String, List<String>> snippets,
       SearchAccount work) {
-    Match match = matchesById.get(hit.id());
-    if (match == null) {
+    Alert alert = matchesById.get(hit.id());
+    if (alert == null) {
       return;
     }
+    Match match = alert.match;
     HeldDocuments held = requireNonNull(documents);
     SavedQuery search = read(hit.id(), match.json);
     String slotField = alone ? SLOT : SLOT + "_" + clause.name();

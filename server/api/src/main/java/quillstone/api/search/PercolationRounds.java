@@ -58,6 +58,15 @@ final class PercolationRounds {
     CompletableFuture<Result> run(BiFunction<SearchPlan, Answer.Found, Result> present);
   }
 
+  /** What the search proper found. */
+  private record Answered(SearchPlan plan, Answer.Found found) {
+    List<Hit> hitsOf(Index index) {
+      return found.ranked().hits().stream()
+          .filter(hit -> plan.indexOf(hit.shard()).entry().id() == index.entry().id())
+          .toList();
+    }
+  }
+
   PercolationRounds(
       ParsingTurns turns, LikenessLookups lookups, SearchPolicy policy, Allowance room) {
     this.turns = turns;
@@ -118,7 +127,7 @@ final class PercolationRounds {
                     "[%s] has no document [%s] to percolate"
                         .formatted(stored.index(), stored.id()));
           }
-          each.addStored(found.ranked().hits().getFirst().source());
+          each.addStored(found.ranked().hits().getFirst());
           return attempts.get();
         });
   }
@@ -148,35 +157,39 @@ final class PercolationRounds {
 
   private CompletableFuture<Result> search(
       Proper proper, BiFunction<SearchPlan, Answer.Found, Result> present) {
-    var shown = new AtomicReference<Supplier<Result>>();
+    var answer = new AtomicReference<Answered>();
     return proper
         .run(
             (plan, found) -> {
-              shown.set(() -> described(plan, found, present));
+              answer.set(new Answered(plan, withTriedShards(plan, found)));
               return LEARNED;
             })
         .thenCompose(
-            result ->
-                result.status() != LEARNED.status()
-                    ? completedFuture(result)
-                    : requireUnedited(
-                        0,
-                        () ->
-                            completedFuture(
-                                requireNonNull(shown.get()).get().dueBy(result.dueNanos()))));
+            result -> {
+              if (result.status() != LEARNED.status()) {
+                return completedFuture(result);
+              }
+              Answered own = requireNonNull(answer.get());
+              return requireUnedited(
+                  0,
+                  own,
+                  () ->
+                      completedFuture(
+                          described(own.plan, own.found, present).dueBy(result.dueNanos())));
+            });
   }
 
   /** A saved search that was edited between the rounds may match as it is now, too. */
   private CompletableFuture<Result> requireUnedited(
-      int place, Supplier<CompletableFuture<Result>> next) {
+      int place, Answered answer, Supplier<CompletableFuture<Result>> next) {
     // A shard that is down takes all the time, and such an answer may lack alerts anyway.
-    if (place == lookups.percolations().size() || policy.partials() == SearchPolicy.Partials.ALL) {
+    if (place == lookups.percolations().size() || answer.found.coverage().partial()) {
       return onWorker(next);
     }
     Percolation each = lookups.percolations().get(place);
-    Query edited = each.edited();
+    Query edited = each.edited(answer.hitsOf(each.index));
     if (edited == null) {
-      return requireUnedited(place + 1, next);
+      return requireUnedited(place + 1, answer, next);
     }
     return ask(
         each.index,
@@ -186,7 +199,7 @@ final class PercolationRounds {
           if (!found.ranked().hits().isEmpty()) {
             throw Indices.changed();
           }
-          return requireUnedited(place + 1, next);
+          return requireUnedited(place + 1, answer, next);
         });
   }
 
@@ -207,6 +220,18 @@ final class PercolationRounds {
       kept.chargeText(hits.get(i).textBytes());
       notes.put(hits.get(i), noted);
     }
+    return present.apply(
+        new SearchPlan(
+            plan.indices(),
+            plan.request(),
+            plan.searches(),
+            hit -> notes.getOrDefault(hit, HitNotes.NONE)),
+        new Answer.Found(
+            found.ranked().withHits(hits), found.coverage(), found.statistics(), found.cutTerms()));
+  }
+
+  /** The answer, covering only the shards whose saved searches were all tried. */
+  private Answer.Found withTriedShards(SearchPlan plan, Answer.Found found) {
     var tried = new Coverage(0, ShardSet.EMPTY);
     for (Index index : plan.indices()) {
       int shards = index.spec().shardCount();
@@ -216,17 +241,8 @@ final class PercolationRounds {
                   .map(each -> each.coverage)
                   .reduce(new Coverage(shards, ShardSet.range(0, shards)), Coverage::sharedWith));
     }
-    return present.apply(
-        new SearchPlan(
-            plan.indices(),
-            plan.request(),
-            plan.searches(),
-            hit -> notes.getOrDefault(hit, HitNotes.NONE)),
-        new Answer.Found(
-            found.ranked().withHits(hits),
-            found.coverage().sharedWith(tried),
-            found.statistics(),
-            found.cutTerms()));
+    return new Answer.Found(
+        found.ranked(), found.coverage().sharedWith(tried), found.statistics(), found.cutTerms());
   }
 
   private List<Percolation> percolationsOf(Index index) {
