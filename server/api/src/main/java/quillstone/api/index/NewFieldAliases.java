@@ -45,12 +45,32 @@ final class NewFieldAliases {
   /** After the edit, since writes could store the names until then. If one has, it is undone. */
   void confirm() {
     try {
+      doubtful.stream().map(Named::index).distinct().forEach(this::level);
       requireFree();
     } catch (ApiException refusal) {
       for (Named alias : doubtful) {
         indices.access().remap(alias.index.id(), it -> without(alias.name, it), UNDO_NANOS).join();
       }
       throw refusal;
+    }
+  }
+
+  /** One replica answers a search, and it may lack a put that was under way, or was given up on. */
+  private void level(CollectionEntry entry) {
+    boolean complete =
+        indices
+            .known()
+            .latestOf(entry)
+            .documents()
+            .level(deadlineNanos - System.nanoTime())
+            .handle((done, _) -> done != null && done.complete())
+            .join();
+    if (!complete) {
+      throw new ApiException(
+          503,
+          "unavailable_shards_exception",
+          "the replicas of [%s] have not confirmed each other's writes, so its documents could not be checked: send the request again"
+              .formatted(entry.name()));
     }
   }
 
