@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,8 +37,8 @@ class NewFieldAliasesTest {
           """
           {"mappings": {"dynamic": false, "properties": {"flag": {"type": "boolean"}}}}"""
               .getBytes(UTF_8));
-  private static final UnaryOperator<Mapping> EDIT =
-      mapping -> mapping.with(mapping.rules().withAliases(Map.of("sealed", "flag")));
+  private static final Mapping EDITED =
+      MAPPING.with(MAPPING.rules().withAliases(Map.of("sealed", "flag")));
 
   @ParameterizedTest
   @CsvSource({"true, 400", "false, 503"})
@@ -47,8 +46,8 @@ class NewFieldAliasesTest {
     var replicas = new Replicas(reachable);
     var aliases =
         new NewFieldAliases(
-            new Indices(replicas), replicas.catalog.entries(), EDIT, TimeUnit.HOURS.toNanos(1));
-    replicas.mapping = EDIT.apply(MAPPING);
+            new Indices(replicas), replicas.catalog.entries(), _ -> EDITED, Long.MAX_VALUE / 2);
+    replicas.mapping = EDITED;
 
     assertThatThrownBy(aliases::confirm)
         .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(status));
