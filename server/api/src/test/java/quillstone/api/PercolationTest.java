@@ -36,7 +36,6 @@ class PercolationTest {
        'mappings': {'properties': {'query': {'type': 'percolator'}, 'owner': {'type': 'keyword'},
         'title': {'type': 'text', 'analyzer': 'own'}, 'court': {'type': 'keyword'}, 'n': {'type': 'long'}, 'at': {'type': 'date'},
         'body': {'type': 'text', 'analyzer': 'english', 'fields': {'exact': {'type': 'text'}}}}}}""";
-  private static final String SAVED = "{\"query\": {\"match\": {\"body\": \"%s\"}}}";
   private static final List<String> WORDS =
       List.of(
           "lease",
@@ -212,7 +211,7 @@ class PercolationTest {
   void aSearchThatIsEditedBetweenTheRoundsAlertsAsItIsNow(String word, int alerted)
       throws IOException {
     try (var alerts = MappedIndex.of(MAPPING)) {
-      ok(alerts.call("PUT /archive/_doc/1", SAVED.formatted("lease")));
+      ok(alerts.call("PUT /archive/_doc/1", saved("lease")));
       editAfterTheFirstRound(alerts, word);
 
       assertThat(
@@ -243,7 +242,7 @@ class PercolationTest {
   @Test
   void anEditCostsNoAlertInAWholeAnswerThatMightHaveBeenPartial() throws IOException {
     try (var alerts = MappedIndex.of(MAPPING)) {
-      ok(alerts.call("PUT /archive/_doc/1", SAVED.formatted("lease")));
+      ok(alerts.call("PUT /archive/_doc/1", saved("lease")));
       editAfterTheFirstRound(alerts, "rent");
 
       Reply reply =
@@ -257,8 +256,8 @@ class PercolationTest {
   @Test
   void aSearchThatIsEditedIntoAnotherReadersShowsItsNewSlots() throws IOException {
     try (var alerts = MappedIndex.of(MAPPING)) {
-      ok(alerts.call("PUT /archive/_doc/1", SAVED.formatted("lease")));
-      ok(alerts.call("PUT /archive/_doc/2", SAVED.formatted("rent")));
+      ok(alerts.call("PUT /archive/_doc/1", saved("lease")));
+      ok(alerts.call("PUT /archive/_doc/2", saved("rent")));
       editAfterTheFirstRound(alerts, "rent");
 
       assertThat(slotsOfTheFirstHit(alerts, List.of("{'body': 'lease'}", "{'body': 'rent'}")))
@@ -309,13 +308,17 @@ class PercolationTest {
         .isNotNull();
   }
 
+  private static String saved(String word) {
+    return "{\"query\": {\"match\": {\"body\": \"" + word + "\"}}}";
+  }
+
   private static void editAfterTheFirstRound(MappedIndex alerts, String word) {
     var rounds = new AtomicInteger();
     alerts.archive.onSearch =
         _ -> {
           if (rounds.incrementAndGet() == 2) {
             alerts.archive.afterReads.add(
-                new Write(Action.PUT, "1", 0, SAVED.formatted(word).getBytes(UTF_8)));
+                new Write(Action.PUT, "1", 0, saved(word).getBytes(UTF_8)));
             var _ = alerts.archive.get(List.of("1"), 0);
           }
         };
