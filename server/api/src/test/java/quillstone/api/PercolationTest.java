@@ -326,8 +326,10 @@ class PercolationTest {
 
   private static String slotsOfTheFirstHit(MappedIndex alerts, List<String> documents)
       throws IOException {
-    String search = "{'sort': '_id', 'query': {'percolate': {'field': 'query', 'documents': %s}}}";
-    return ok(alerts.call("POST /archive/_search", search.formatted(documents)))
+    String search =
+        "{'sort': '_id', 'query': {'percolate': {'field': 'query', 'documents': %s}}}"
+            .formatted(documents);
+    return ok(alerts.call("POST /archive/_search", search))
         .at("/hits/hits/0/fields/_percolator_document_slot")
         .toString();
   }
