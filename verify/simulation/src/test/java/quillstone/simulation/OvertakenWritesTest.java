@@ -115,6 +115,35 @@ class OvertakenWritesTest {
     assertThat(s.get().body()).isEqualTo(slow.body());
   }
 
+  /** The last put reads the first, which only B has, so it claims nothing that could be ceded. */
+  @Test
+  void aVersionedPutDoesNotLeaveItsCreationToAPutThatCreatesNothing() {
+    s.fabric.drop(any(Request.Fetch.class));
+    Write plain = s.put();
+    Fabric.Rule first = s.fabric.hold(carrying(plain).and(to(A, C)));
+    var stranded = begin(X, plain);
+    s.await(() -> first.count() > 0);
+    Fabric.Rule notB = s.fabric.drop(sentBy(Y).and(to(B)));
+    Write numbered = s.put(15);
+    Fabric.Rule second = s.fabric.hold(carrying(numbered));
+    var versioned = begin(Y, numbered);
+    s.await(() -> second.count() > 0);
+    s.world.runFor(300 * MILLIS);
+    notB.lift();
+    Fabric.Rule notC = s.fabric.drop(sentBy(Y).and(to(C)));
+    Outcome last = s.world.await(begin(Y, s.put()));
+    notC.lift();
+
+    second.lift();
+    s.world.await(versioned);
+    first.lift();
+
+    assertThat(List.of(s.world.await(stranded), s.world.await(versioned), last))
+        .map(each -> ((Outcome.Written) each).wasLive())
+        .containsExactly(true, false, true);
+    assertThat(s.get().body()).isEqualTo(numbered.body());
+  }
+
   private void slowDown(boolean paused) {
     if (paused) {
       s.fabric.hold(to(C));

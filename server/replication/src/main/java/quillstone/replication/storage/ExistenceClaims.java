@@ -164,10 +164,11 @@ public final class ExistenceClaims {
           || stamp.unique() == version.stamp().unique()
           || stamp.compareTo(version.stamp()) < 0
           || !(overtakesOwnView || stamp.view() > version.stamp().view())
-          || !version.isAbove(overtookAt.version())) {
+          || !version.isAbove(overtookAt.version())
+          || keepsWhatIsLeftBy(other)) {
         return false;
       }
-      boolean unread = (!other.claimed || other.changes()) && !keepsWhatIsLeftBy(other);
+      boolean unread = !other.claimed || other.changes();
       Rank least = rank.after(overtookAt.version());
       if (leaves == null || !Rank.of(version).isAbove(least)) {
         return unread;
