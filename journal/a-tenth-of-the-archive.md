@@ -44,3 +44,40 @@ Their hosts took 9% of a data node's time on average, and about half from the wo
 ## Three copysets a node
 
 **The question.** Does a node in three copysets, with one large segment for each, free the cluster from its weakest machines? Does a load now outrun a starved replica? And what does a query cost at this size, which decides what the whole archive needs? Smaller clusters gave neither the floor of a hundred shards nor their share of starved hosts.
+
+`a620fa95` on 100 data machines of 4 cores in 10 racks, with 10 coordinators of 4, 3 controllers of 2 and 3 drivers of 6. 200 million documents in 100 shards, with default placement, *unique* queries, 6 writes for 100, slow shards and pauses. One run. The hosts stole 5% of the data machines' time, and 55% and 40% of the worst two. No machine was replaced. None of 4.8 million answers was wrong, and none was audited.
+
+Each data machine ran a loader and a coordinator for the load, and was then restarted without them. The steps began two minutes later, in this order.
+
+| queries a second | seconds | good | refused; partial; late | median and p99, ms | data machines idle |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 | 25 | 99.98% | 0; 8; 1 | 47, 140 | |
+| 4,000 | 25 | 99.94% | 5; 56; 2 | 51, 150 | |
+| 6,000 | 25 | 99.91% | 15; 115; 8 | 52, 156 | |
+| 8,000 | 25 | 99.95% | 35; 66; 0 | 56, 149 | |
+| 10,000 | 25 | **99.88%** | 31; 265; 2 | 59, 158 | |
+| 10,000 | 60 | 99.95% | 23; 231; 50 | 57, 143 | 37% |
+| 10,000 | 60 | **99.49%** | 1,368; 1,446; 252 | 58, 165 | 37% |
+| 12,000 | 60 | **99.06%** | 2,190; 2,971; 1,584 | 73, 202 | |
+| 14,000 | 60 | **97.8%** | 12,529; 5,493; 526 | 87, 207 | 19% |
+| 16,000 | 60 | **96.9%** | 22,517; 7,140; 188 | 98, 204 | 12% |
+
+- **The weakest machines no longer set the rate.** Offered 16,000, the cluster completed 15,500 with its machines nearly full. Before, it completed 8,500 of 12,000 at 63% busy. Those were older machines, so the two causes cannot be separated.
+- **10,000 was met in one step of three.** At that rate 57% of the partial answers lacked a few nodes, a third many, and a tenth only slow shards.
+- A query cost 18 ms of search, or 180 µs a shard, where it was 240. A node had 9.3 GB of index in memory and 13.8 GB on disk.
+
+| phase | took | the limit | half had finished | 90% | the last |
+| --- | --- | --- | --- | --- | --- |
+| The load, by loader | 1,428 s | 600 s: its processor time, on all 400 cores | 1,389 s | 1,406 s | 1,428 s |
+
+| cores of a data machine's 4 | load | 10,000 a second |
+| --- | --- | --- |
+| Searching | 0.01 | 1.81 |
+| Indexing, merging and logging | 0.91 | 0.14 |
+| Sending: the loops and the network's tunnel | 0.35 | 0.21 |
+| Other work | 0.33 | 0.15 |
+| Idle, waiting for the disk | 0.04 | 0.01 |
+| Idle, waiting for work | 2.07 | 1.47 |
+| Stolen | 0.29 | 0.21 |
+
+**Wrong guess: that [outrunning a replica](outrunning-a-replica.md) frees a load.** It took 24 minutes, against 18 before, when a starved machine was replaced. The cluster was half idle. The machine that lost 60% of its time shared a shard with one that lost 38%, so only one of them could be left behind. The starved one was behind whenever we looked, and indexed about 3,600 documents a second, so even alone it would have needed about as long to catch up. Only moving shards off it, or a cheaper put, would help.

@@ -21,3 +21,18 @@ With faults a query costs 0.85 of what it did, and **goodput is far from 1.5 tim
 
 `2dc3a0c4`, with that routing, then ran three times with no other build beside it, after 45 s of warm-up. In the quietest run 18,000 a second were 99.97% good. With faults, 13,000 were 95.0% good, with 8,126 late answers whose cause is not known, and 16,000 were 99.64%.
 A query took 630 µs in the search threads and 447 outside them, or 800 and 497 with faults. So at this size searching is now the larger part.
+
+## With the kept pilot and prices
+
+`991c49ec` by turns with release 0.5, three runs each, on 32 cores with 6 nodes and 1 million documents. Answers were checked, and a few audited. The first run of each met a busy host. Cells are the share that was good, in the order of the runs.
+
+| | release 0.5 | `991c49ec` |
+| --- | --- | --- |
+| Documents loaded a second | 49,467; 54,427; 54,758 | **45,298; 43,138; 48,255** |
+| 18,000 a second, no fault, 10 s | 85.0; 88.8; 96.4% | 99.999; 100; 100% |
+| 13,000, slow shards and pauses, 25 s | 94.5; 96.0; 98.1% | 99.7; 96.5; 97.6% |
+| 16,000 | 84.6; 94.0; 93.7% | 98.5; 96.9; 99.5% |
+| 19,000 | 70.7; 77.0; 77.3% | 73.8; 75.0; 72.9% |
+| CPU for a query at 13,000, ms | 1.86 to 1.87 | 1.53 to 1.60 |
+
+**The load is a sixth slower, and the cause is not known.** We blamed the compilers' head start and limited it to nodes that search, which did not mend it. Neither build met a rate with faults. Six nodes are two leaves, so they send no pilot.
