@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteTable {
   private static final String ALLOW = "allow";
+  private static final String IGNORE_THROTTLED = "ignore_throttled";
   private static final Set<String> ALWAYS_ACCEPTED =
-      Set.of("pretty", "human", "error_trace", "ignore_throttled", PathFilter.PARAMETER);
+      Set.of("pretty", "human", "error_trace", IGNORE_THROTTLED, PathFilter.PARAMETER);
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000)
           .mapToObj(Duration::ofMillis)
@@ -88,7 +89,10 @@ final class RouteTable {
           values.put(part.substring(1, part.length() - 1), target.segments().get(i));
         }
       }
-      return new Parameters(values);
+      var parameters = new Parameters(values);
+      // No index is throttled, so either value gives the same result. Any other is refused.
+      var _ = parameters.flag(IGNORE_THROTTLED, false);
+      return parameters;
     }
 
     void record(int status, long nanos) {
