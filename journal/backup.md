@@ -88,3 +88,11 @@ be seen. The default is now one for every four data nodes.
 
 A cluster restored from a backup taken after those runs passed `bench`'s checks against the first
 cluster's ledger: 255,583 answers, and 200 held against exhaustive search.
+
+## Details of the behaviour
+
+A backup needs one fresh replica of each shard, or two without a majority of the controllers. A resumed one counts as begun when its earliest shard was. `backup_age_seconds` is of the lineage in which it is greatest.
+
+In a restore, the part that finishes last ends it. The command needs room in `java.io.tmpdir` for three times the taken-down ids. In a dynamic `--mapping`, a new field gets its type from the first document of the backup that has it.
+
+Relatives take writes throughout, and get the new takedowns together, at the end of the step that applies them. An earlier put of such an id stands and stops the restore, and one at that moment gets a 500. A join with another lineage gets 503 during that step. The lineages that a restore has joined stay one if it is given up. To go back to a restored index's predecessor, an operator must reindex.

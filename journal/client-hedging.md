@@ -62,3 +62,9 @@ Three one-core nodes with TLS and keys, and a driver on one core of a busy machi
 
 So the bound ends the collapse, though the one run without it that did not collapse was the best of all. A distant client now opens only eight connections in each two or three round trips.
 Other clients can still raise such a storm, and a node does their handshakes on the threads that send its answers.
+
+## Details of the behaviour
+
+A read goes elsewhere after a failed connection, a 503, or a 429 that most other coordinators do not give. A write fails with `sent()` true after a lost connection, or a proxy's 503 or 404. A silent coordinator gets no new calls while another answers, and one that refuses reads gets fewer. All attempts for one page of a scroll count as one use of its id. Behind a proxy, a bulk that waits for room is uploaded again every 15 s.
+
+While it throttles, the client hedges no search, and gives a 429 to one with no `timeout` that is about to miss the cluster's deadline. A request that finds a coordinator's queue full goes elsewhere, or fails unsent.

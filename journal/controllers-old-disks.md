@@ -70,3 +70,7 @@ We infer that it led, and heard itself before its messages had left. Only the la
 | A controller with no leader tells nodes, from the era of its term | One that is cut off from the other controllers could make nodes restart again and again. |
 | The leader tells its own node last | That node also hears through reads and commands, so each of those would need the rule. |
 | A controller's node ignores all replies, and exits 2 s later | It is a timer, so a node that is cut off for longer still exits only after the controller's restart. Safety does not rest on it: meanwhile the node is like any that has not heard. |
+
+## Details of the behaviour
+
+The nodes may expose the loss of two controllers' disks: a running node remembers all that it was told, and a restarted one all but its last 2 s. Until the set is first changed, a node whose `controllers` names another exits. So does one if most of its controllers are of another cluster than its folder.

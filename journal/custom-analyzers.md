@@ -41,3 +41,12 @@ So the legal mapping has no pattern. It spells `U.S.` out as `u`, `s` rather tha
 cuts a query at its spaces before the analyzer sees it, and `U.` alone would then match nothing.
 
 Snippets with a custom analyzer analyze all of each hit. Twenty opinions of 50 KB take 35 ms. Skimming could be kept for analyzers that are known to leave plain words alone, which was not tried.
+
+## Details of the behaviour
+
+- A list may be one text with commas, but in `synonyms` that is one rule. In a field's own `analyzer`, `synonym` mixes up the words of longer synonyms, as in OpenSearch.
+- Every query on a field that is indexed with the filter `folded` is folded. Those that are not analyzed take an okina for an apostrophe.
+- In a `regexp`, a normalizer or folding respells the text and leaves the operators. A class gains its members' forms, so `[A-Z]` also matches `a`. A range of over 256 characters gains none, nor does a letter that becomes several, such as `ß`.
+- A filter may have five pairs of synonyms for each character of its rules beyond 10,000. Each synonym of a phrase counts towards the text's 1,024 words. Beside a stop word, or under an earlier version of the analyzers, each combination of them may.
+- Only very costly patterns or chains of filters reach the limit on work, or thousands of unclosed `<?` or of combining marks in a row. `_validate/query` allows 2 s.
+- Before `index.version.analysis: 3`, `folded` drops an okina and splits a word at an indented line, and an empty term leaves a gap. A new cluster's first index always has today's version.

@@ -35,3 +35,7 @@ It has then lost a frame that was durable, so it is the one loss that the promis
 Reading for this found one more way to lose a sound log. A segment that held only zeros could be left
 first in the folder by a trim that a crash cut short, and the reader then dropped all the rest. Such a
 segment is now deleted first. No seed had found that.
+
+## Details of the behaviour
+
+If no segment can be read at all, a read error counts as a bad sector only after ten minutes. A bad sector in a segment or a small file is treated as damage. One in the log stops erasure until the node's shards serve, and a segment's bad inode until the file system is repaired. With any other bad inode, or a disk that is unreadable at the start, the node exits and removes nothing. A controller fetches a new log only onto a disk that takes writes, and needs both other controllers for it, or three of five.

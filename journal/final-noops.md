@@ -16,3 +16,7 @@ An update's 404, 409 or 400 need outrank nothing, but must pass the gates for re
 **Cost.** A noop takes a write's two rounds, log space and indexing, where it took one read, and full disks refuse it. A `_version` that is not external rises. An update that fails takes one more round.
 
 The simulation's `CONDITIONS` seeds send both, and its oracle holds earlier writes below a noop. 6,000 seeds pass. The checker's races have a `NOOP` step.
+
+## Details of the behaviour
+
+A `noop` costs as much as a write. It keeps `_seq_no`, but may raise a `_version` that is not external.

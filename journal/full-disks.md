@@ -41,3 +41,7 @@ would never make room. So a merge that wins room back may borrow.
   fold. Takedowns went on.
 - Erasure needs room for a second copy of a segment. With 12 shards on 200 MB that was more than was
   left, and it waited. Puts now [leave that room](erasure.md#a-disk-at-its-reserve).
+
+## Details of the behaviour
+
+Moves to a node and tidying merges stop at the reserve, and flushes and erasure at the last 64 MiB. A node's history of recent ids takes up to a 200th of its disk. A recovering replica may use the room for erasure, to give a shard its majority back. The node then erases the shards that fit, and logs what the others lack.

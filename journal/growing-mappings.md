@@ -27,3 +27,13 @@ replays its log, catches up or salvages a file. With the mapping of the day, two
 | A coordinator's refusal needs no fresh catalog. | A 400 for an unknown field, just after another coordinator added it, would be wrong. Such a refusal now reads the controllers first. |
 
 In a dynamic index, a search on an unknown field matches nothing, where others give a 400. There the empty answer is true, since the first document with the field would have added it.
+
+## Details of the behaviour
+
+- If the first document has both kinds of number in a new field, it is a `double`. A null, or an empty array or object, adds no field yet. The sub-field `keyword` takes values of up to 256 characters.
+- A dynamic template with no `match_mapping_type` applies to objects too, even by a dotted key. If it names another `type`, such an object gets a 400, unless it is empty or the template fits all within it.
+- A dynamic index refuses `allow_unmapped_fields: false`, and a `mapping.*.limit` that is lower than Quillstone's own.
+- A write that would give an unfit type to a field that an alias's filter names gets a 400. So does a change of `index.query.default_field` that would alter such a filter.
+- A job that excludes by a new field leaves alone the matches that may hold it unindexed, and ends with a 400. A dynamic index of release 0.5 or earlier is checked once for such documents, during which an alias may get 503.
+- `copy_to` shows the values in the target's snippets, is not for sub-fields, and does not copy a copy. The values of a field with `"index": false` are still checked, copied and highlighted, and its sub-fields indexed. A field that is declared by a dotted name beside a disabled object is indexed.
+- `"norms": false` on a text gets a 400, as does a text's `"similarity": "BM25"` in an index that sets `k1` or `b`. `doc_values`, `translog.*` and `routing.allocation.*` are ignored.

@@ -33,3 +33,7 @@ None of it bears on a promise. It decides only when a move is proposed, and what
 - The bytes a second of a move and the period of erasure are still set at a node's start.
 
 **Tests.** `HeldPlacementTest` holds 300 random sets of absences, holds and disks to a model. In `RolloutTest`, nodes stop whenever they have leave, half of them lose their disks, and no write may fail. The checker has the faults `rack_away` and `rollout_onto_empty_disks`.
+
+## Details of the behaviour
+
+Leave needs each of the node's shards to keep two replicas with every write, and a majority of the controllers and another coordinator to stay ready. A write that crosses the close of its connection does nothing, and usually gets 503. A starting coordinator waits for every shard until 20 s pass with no further one. A node that is not yet at full speed refuses what it cannot serve, so the load on restarted one-core nodes should rise over a minute or two.

@@ -39,3 +39,9 @@ they are now counted first. And a flat 2 s for every write gave a 30 MB document
 
 The shards get nine tenths of the timeout. Writing the response needs microseconds; the 25 ms are for threads that wake late on a busy machine.
 The figure is a judgement, not a measured optimum. Halfway through the margin the event loop answers by itself, covering nothing, in case the coordinator's loop is behind.
+
+## Details of the behaviour
+
+Writes and responses pass their shares of the heap if every kind of request fills its room at once. Large queries may hold a further sixteenth on a coordinator, and another on a data node. A built analyzer stays with its mapping, and unused ones share a 64th of the heap. The `PageRoom`s together have a third of the size of the writes' share, and a batch counts in that share too while it is written.
+
+Parsing leaves a socket's thread for a search of over two indices, the rest of an `_msearch` after 2 ms, or a long analyzer that is not built yet. Past its deadline such a search gets a 429, as does a whole `_msearch` past its longest.

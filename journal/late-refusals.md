@@ -104,3 +104,9 @@ No server can detect these cases, in which the write may still be stored:
 - A client resends a write whose coordinator stopped. Documents without ids are then stored twice.
 
 External versions or [`if_seq_no`](../docs/guides/updates.md#conditions) make all three harmless. None can undo a takedown.
+
+## Details of the behaviour
+
+A write, job or change of indices gets 429 once it has waited for its `timeout`, taken as 9 to 25 s. So do the rest of a bulk's puts and deletes after 25 s without progress, and a put with an id and no external version whose upload takes over 2 s, if its id may have been written meanwhile. No server can detect a hang-up that is hidden for less time, beyond a proxy or before the first byte. A resent document without an id may be stored twice.
+
+Beside other actions, a bulk's takedown has the last quarter of a `timeout` to itself. No operator's command begins once its client has hung up, or after a wait of 9 s.

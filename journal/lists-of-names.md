@@ -26,3 +26,11 @@ A search of several indices was checked against one mapping, the union, which to
 ## A test that changed
 
 `SearchApiTest` expected a 400 for `expand_wildcards=none`, which is now honoured. It expects that 400 for an unknown value instead, and `NamedIndicesTest` checks what `none` does.
+
+## Details of the behaviour
+
+- By default a pattern skips closed indices when it reads or changes documents, or gets mappings or settings. It takes them in when it changes or deletes indices, and in `_alias`, `_cat`, `_stats` and health.
+- If an excluded alias has a filter, only the index's other filtered aliases stay, without its documents. `ignore_unavailable` allows a change to exclude a name that does not exist.
+- In a search of several indices, a field must be mapped in at least one, unless all are dynamic, and none may have it with `"index": false`. Each shows `fields` and snippets by its own mapping. A date in an aggregation or in `search_after` gets a 400 if two of them read it differently, unless the aggregation has a `format`.
+- A bulk creates indices for 15 s, and then gives 503 for further ones. An index's own `dynamic_templates` follow its template's, or replace those of the same name.
+- A coordinator that cannot reach the controllers lists what it last heard.

@@ -27,3 +27,7 @@ Median milliseconds to like one document, of 314 requests for each cell, in [the
 | 2 | 5.8 | 5.7 | 1.0 | 3.6 | 5.5 | 0.6 |
 
 A short passage repeats few words, so its ranking is quick, and our three earlier searches are probably most of the wait.
+
+## Details of the behaviour
+
+There is no `analyzer`, nor a `doc` or `fields` in an example. The first field's analyzer reads up to 5,000 words of a text. A search may read 8 MiB of documents, and choose among 12,800 terms. The documents must be read in a third of the `timeout`, and their words counted by two thirds, or the answer is partial, a 429 or a 503. With `boost_terms` any write changes the weights, and so ends a walk of pages.

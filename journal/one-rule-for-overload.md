@@ -56,3 +56,9 @@ A cutoff at 225 ms in place of 200 took the misses of one mild overload from 17.
 ## A lone costly search
 
 It got "the cluster is overloaded" on an idle cluster, since its own time at the leaves passed for their queue. Work that a leaf says it is computing no longer counts as waiting. `RoutingTest.aLoneCostlyQueryIsNoOverload` shows it.
+
+## Details of the behaviour
+
+A wait in the socket counts towards a search's time on Linux for x86-64. A 429 that comes before the search is parsed gives the cluster's `default_timeout_millis`. Queries with many clauses also get 429 once they fill their share of the heap.
+
+Large and small bulks and puts, takedowns, deletes, searches and other reads each have their own room. A search gets 429 if it finds none. Others wait, and a read or a request with a `timeout` gets 429 at its deadline. A bulk counts as takedowns until its first delete, and as deletes until its first put. If it runs out of time, the writes that have not begun get 429, or 503 without a majority. A replica that a load has left behind takes no searches until it has caught up.

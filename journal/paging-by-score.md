@@ -30,3 +30,9 @@ One run, with both kinds of reader at once. Only documents that nobody wrote to 
 | The whole `sort` | 146 | 395,106 | 0 | 0 |
 
 A program that builds `search_after` from `_score` and `_id` itself gets the first row.
+
+## Details of the behaviour
+
+The extra value in `sort` holds no text of the query. A field that is added between pages matches, but does not score. An empty partial first page that is sorted by `_id` last is an error like a partial later one, unless the request allows partial results.
+
+A missing number shows in `sort` as the one that would come in its place, such as 9223372036854775807. A `long` that really has that value shows as a string.

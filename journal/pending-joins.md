@@ -45,3 +45,7 @@ A restore brings takedowns to a lineage that it has joined already. They are in 
 - A hold that ends well changes no revision, or the 32 bundles in flight would keep refusing each other. `CollectionCatalog.releases` tells the gate that one came and went during a call, and it then reads the ids again.
 - If a write's outcome is unknown, the hold is left to lapse, and ends only when the lineage has been settled again.
 - A new revision stops only writes that have sent nothing. So a hold is not renewed, and its write gets 8 of its 10 s. This one bound rests on clocks' rates.
+
+## Details of the behaviour
+
+During a join, a put gets a 500 if the other lineage has taken its id down or cannot be read. To join a deleted index by hand, create it again first. A receipt says `erased` once the text is gone from every index of the lineage, deleted ones included, so a join or a deletion may make that null again. Creating, deleting and joining take longer the more takedowns a lineage has.

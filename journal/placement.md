@@ -76,3 +76,9 @@ Each cell is the mean and the most copysets of a node, from the real planner wit
 
 Letting a donor go below its share, for larger pieces, helped one history and hurt the next (3.8 against 4.9, and 4.8 against 4.3), and was left out.
 A target layout that the planner moves toward would be exact, but it would have to be stored, or stay the same while half reached. It was not built.
+
+## Details of the behaviour
+
+A new node gets its share to within 10%. Small copysets that moves leave behind are merged. If no other rack has a node, a shard is rebuilt in one that already holds it. A move waits while a shard cannot be read, or, unless it is a repair, while a replica does not serve. It also waits to leave its target twice the reserve of its disk, unless it saves a last copy or too few nodes are up.
+
+During an upgrade, `drain` returns only after every listed node is upgraded. `GET /_cluster/drain/NODE` also says whether it is a `controller`, or away and `unpurged`.

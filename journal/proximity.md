@@ -73,3 +73,14 @@ Of 1,500 generated queries, 71 differed from OpenSearch. After these changes, no
 - We had guessed that what `span_not` excludes adds to the weight. It does not.
 - A `match` of only stop words has no length, which lowers the scores of its alternatives. It does so here too now.
 - Within most other rules, such a `match` makes OpenSearch fail or exclude everything. That is not copied, and the generator no longer makes one.
+
+## Details of the behaviour
+
+| | OpenSearch | Quillstone |
+| --- | --- | --- |
+| A pattern that many terms fit | Fails past 128 in `intervals`, and past 1,024 in spans | Matches them all. In spans, a prefix's first 1,024 have a weight. |
+| A `wildcard`, `regexp` or `range` in `span_multi` | Adds its terms' weights | Adds none, unless it is a wildcard that is just a prefix |
+| A `match` of only stop words within another rule | May fail, or make a `not_` filter exclude everything | Matches nothing |
+| Snippets of `intervals` | Mark its words wherever they stand | Mark those in a match |
+
+A `span_gap` needs `in_order`. `unordered_no_overlap` at least doubles the count of words with each part. A chain's 256 words do not count alternatives.

@@ -52,3 +52,10 @@ A seeded test types real passages in every form, with a decoy in which the same 
 | `5~6` | Text, since it is a range | |
 
 An `OR` or `NOT` with no operand was left out, so `Portland, OR` found every Portland. It is now a word. A 400 would refuse pasted titles such as "GUILTY OR NOT". A dangling `AND` changes no hit, and is still left out.
+
+## Details of the behaviour
+
+- A stop word, or a sign such as `§`, is optional for a document that has a field which does not index it. Two words also find a synonym of the two.
+- An `OR` or `NOT` that lacks an operand is a word. A word with both a wildcard and a tilde gets a 400. A wildcard with a digit or another sign finds the literal text too, and `*tional` the word itself.
+- Beside other words an id matches too, unless it is a plain word or number.
+- If a number or a quote follows the colon of a name that is no field, the text must be in `title`. Such a name always gets a 400 if it is excluded or the text has `OR`.

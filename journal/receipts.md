@@ -28,3 +28,9 @@ replicated, exported and backed up by what already existed.
 It failed 11 of its first 86 seeds, because its oracle held that each takedown makes a version of its
 own. The oracle now demands more: a repeat must return a version and receipt that another takedown
 made, and a takedown that begins after one is safe may never replace the receipt. 30,000 seeds pass.
+
+## Details of the behaviour
+
+If two first takedowns of an id overlap, each may get its own receipt, and one is kept. A 404's `live` is null if an index of the lineage cannot be read.
+
+For a deleted index, the receipts of its whole lineage wait for an absent holder, or those of others too if its record is gone. While a returning disk may have the text, older receipts may show `erased` as null again. A running node that is drained, or loses its `data` role, clears its own disk, but for what an override left out.

@@ -70,3 +70,11 @@ For a while no replica ever levelled, since `Replica` did not forward the call. 
 - Moves between editions of one source need `catch_up=false`.
 - A copy that raises an external version checks its condition in its first round only, as any versioned write does.
 - An index that gets a name's writes takes none while a shard of the last one has no majority, even with `catch_up=false`.
+
+## Details of the behaviour
+
+- Two indices can trade aliases only if the copy has no writes of its own. The swap compares every document if the copy may lack more than recent writes. If its coordinator dies, both indices go on taking every write until it is sent again.
+- The rules hold in a *family*, a chain of reindexes, even once its middle is deleted, and whether a name moves in one request or two.
+- Release 0.4 and an `accept-loss` may leave copies unrecorded, so two indices from before either count as a family if they share an id. A silent coordinator may hold a reindex, and makes a doubtful deletion a 503 until it is started or drained.
+- An index can be copied, deleted, created again and copied back, if nothing was written meanwhile. That deletion needs a long `timeout`, half of which goes to the check.
+- A source that is being restored is refused. After `lineage=separate`, a swap still deletes the copies of taken-down documents.

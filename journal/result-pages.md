@@ -93,3 +93,9 @@ A model that wrote none of this compared random pages on real clusters with a pl
 | 273 pages in 250 ms, with 30% of shards' searches late | 130 were partial, and each had the counts of just its covered shards. 49 more got a 429, since their inner hits covered other shards than their groups. |
 | 10,234 pages with inner hits, racing with puts, deletes and takedowns | No hit was older than an acknowledged write, and none was missed. |
 | Up to 12 very large pages at once, on heaps of 700 MB | Each got an answer, a 400 or a 429, and no node stopped. |
+
+## Details of the behaviour
+
+Documents that lack the field of `collapse` are one group, and one with several values gets a 400 once it could be a hit. A page may have 10,000 inner hits, which score 1 with no `query`. A shard that answers for only the groups or only their inner hits makes the search a 429. `scroll` gets a 400.
+
+`highlight` takes up to 16 `matched_fields`. A number that one document repeats counts each time in `sum`, `avg` and `stats`.

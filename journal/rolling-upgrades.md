@@ -32,7 +32,7 @@ since the store does not wait for the feature version before it writes.
 
 | stored by | what | read by |
 | --- | --- | --- |
-| `b975c48` | Segments and manifests of version 1 | `store.legacy.LegacyMigration`, which [migrates them](../docs/operations/restarts.md#older-data-folders) |
+| `b975c48` | Segments and manifests of version 1 | `store.legacy.LegacyMigration`, which [migrates them](../docs/operations/restarts.md#data-of-older-releases) |
 | `b975c48` | An unfinished restore, which is bound to no backup | `records.legacy.UnboundWrites`, `cli.legacy.UnboundRestoreCheck` |
 | `f9b1651` | A damaged segment with no spare dictionary | `store.legacy.DictionaryFinder` |
 | `aaed9320`, which was no release | The file `unindexed.1` | `store.legacy.UnindexedFile` |
@@ -42,3 +42,7 @@ since the store does not wait for the feature version before it writes.
 | `622e13dd` | The holds of a restore's takedowns | `records.legacy.HeldIds` |
 
 Where older data differs by only a few lines, today's reader has them: `LogFormat` for log frames without the seal by which a frame is found after damage, `Version.outlasts` for the order of provisional stamps, `Transition` for controllers' commands without epochs, which replay as they ran, and the uses of `PartSettings.isRevised` and `AnalysisSettings.revises` for analyzers as `5c2822c0` read them, with `EARLIER_FOLDED` and `PartSettings.isThird` for those of `622e13dd`.
+
+## Details of the behaviour
+
+A node serves the segments of releases 0.2 and 0.3 as they are, and rewrites them in the background. Those releases up to 0.2 recorded no overrides, so after an upgrade health may name a copy that is left out. A migration from 0.1 serves nothing meanwhile, and begins again after a crash or a full disk. During an upgrade from 0.4, scores through a filtered alias still count hidden documents.

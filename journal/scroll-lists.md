@@ -81,3 +81,9 @@ Counting rounds alone still failed on a coordinator that ran a twentieth of the 
 An id that was cut off just before its added place was still a valid id, of a live walk with a total. `ExportTest.aDamagedIdIsNeverAFailureOfTheServer` found that, and `listMark` refuses it.
 
 During an upgrade, a coordinator of the release before skips the place, and goes on as a live walk from the last hit.
+
+## Details of the behaviour
+
+After 3 s the 200 of a first page goes ahead, and a failure then breaks the connection. The coordinator sorts a long list in encrypted files in its data folder, and refuses the scroll if it cannot. Three data nodes keep a list in `DATA/scrolls`, and one is enough. A node keeps 1 GiB of lists, or a twentieth of a larger disk. The search in an id may have 1 MiB.
+
+If a write changes the terms of a fuzzy word or phrase prefix that has reached `max_expansions`, the next page of a point in time gets a 400.

@@ -79,3 +79,11 @@ We took twice the cost, and 4,096 documents for a buffer that fills within 4 s. 
 A first comparison in two processes showed no gain at all, since their cores differed by as much.
 
 A segment that is partly out of memory earns no such merge, because replacing it makes searches miss for seconds.
+
+## Details of the behaviour
+
+A segment that reaches two fifths of the free disk is split. One is also no larger than what leaves searches half of the free memory while it is written, since its pairs are found in scratch memory. An erasure with no room for that leaves out the pairs, which slows some phrases.
+
+The text of an edited or deleted document is due after 20 hours, and an hour later merges begin to come before searches. Moving one small shard away rewrites all of its copyset.
+
+A damaged segment of release 0.1 gives all its versions or none. One of 0.2 that has not been rewritten loses its short sources if its one dictionary is damaged.

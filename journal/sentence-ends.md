@@ -22,3 +22,9 @@ None of the three counts before a word such as "The" or "See", so "the INS. The 
 | Compare the list without case | "no.", "art." and "ill." end sentences. |
 | End a sentence only before a known first word | 52,854 stops come before another word, and nearly all end one. |
 | Learn abbreviations from each document | It would read all of each candidate, and a caption has too little text. |
+
+## Details of the behaviour
+
+For the connectors, an abbreviation is a single letter, a usual one even in capitals ("ACME CORP. HOLDINGS"), three letters or more with no vowel, or a short name before another that is cut ("Harv. L. Rev."). A lone sign such as `§` belongs to the word beside it.
+
+For snippets, a sentence ends at `.`, `!` or `?` before a space and anything but a digit or a small letter, or at the full stop of Chinese, Japanese or Hindi. A full stop after a single letter ends none, as in "Roe v. Wade".

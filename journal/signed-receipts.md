@@ -26,3 +26,7 @@ A forger can sign a list anew, or strip its signature and pass it off as an earl
 
 A new cluster that signed whatever it restored would launder a forgery. So a restored receipt is stored as unsigned unless its list was verified, and stays so through later
 lists. One that was verified still says `restored`, since the cluster has only an administrator's word for the check.
+
+## Details of the behaviour
+
+A cluster that is upgraded from a release without signatures signs all the receipts that it held then.

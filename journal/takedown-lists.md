@@ -13,3 +13,9 @@ code was 0. A heading was taken down for good.
 The patterns remain for two lesser jobs: they say why a line was probably not found, and they keep
 `--include-absent` from taking a stray line for an id. The lookup costs a read for each id, and another for
 one that is not found. A shard that cannot be read holds up only its own ids.
+
+## Details of the behaviour
+
+`takedown --file` holds the file in memory, so one of many millions must be split. A line's own reason overrides `--reason`. The command gives up after 60 s without progress. `--include-absent` skips a line that looks like a mistake, such as a heading, unless it is given as an object. During a restore an `admin` key keeps exported receipts, unsigned.
+
+An export may have later takedowns than its `as_of`, or ones that got a 500. It fails while a restore has yet to bring the earlier takedowns. It needs disk for three times the list, beside `--out` or else in `java.io.tmpdir`.

@@ -44,3 +44,7 @@ These are seconds for 40,000 small documents, with three nodes on four cores of 
 | A takedown by query | 1.4, 0.7 | 1.7, 1.2 |
 
 The spread of the second row is unexplained. In its quick run most of the time went to the target's writes.
+
+## Details of the behaviour
+
+A job that is sent again succeeds only when two replicas of each shard have what earlier tries left. It begins no write after a 409. The controllers have half of its `timeout` to confirm the names, or it gets 503. A takedown by query checks a changed document again up to 16 times, and wins over a write that overlaps it. Conflicts and `noops` do not count towards `max_docs`, `dry_run` shows the same documents, and such a job runs on one thread. A coordinator runs 32 previews at once. Results never quote a document.
