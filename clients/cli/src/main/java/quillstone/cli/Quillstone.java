@@ -7,15 +7,17 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.List;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
-import quillstone.bench.BenchCommand;
 import quillstone.cli.client.ControllersCommand;
 import quillstone.cli.client.DrainCommand;
 import quillstone.cli.client.HoldCommand;
@@ -46,30 +48,30 @@ import quillstone.client.NoAnswerException;
     version = "Quillstone 0.6.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      CredentialsCommand.class,
-      LoadCommand.class,
-      SearchCommand.class,
-      TakedownCommand.class,
-      ReceiptsCommand.class,
-      VerifyReceiptsCommand.class,
-      BackupCommand.class,
-      VerifyBackupCommand.class,
-      RestoreCommand.class,
-      StandbyCommand.class,
-      StatusCommand.class,
-      DrainCommand.class,
-      ControllersCommand.class,
-      HoldCommand.class,
-      MayStopCommand.class,
-      OverrideCommand.class,
-      BenchCommand.class
-    })
+    scope = ScopeType.INHERIT)
 public final class Quillstone {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          CredentialsCommand.class,
+          LoadCommand.class,
+          SearchCommand.class,
+          TakedownCommand.class,
+          ReceiptsCommand.class,
+          VerifyReceiptsCommand.class,
+          BackupCommand.class,
+          VerifyBackupCommand.class,
+          RestoreCommand.class,
+          StandbyCommand.class,
+          StatusCommand.class,
+          DrainCommand.class,
+          ControllersCommand.class,
+          HoldCommand.class,
+          MayStopCommand.class,
+          OverrideCommand.class);
+
   private Quillstone() {}
 
   public static void main(String[] args) {
@@ -88,11 +90,31 @@ public final class Quillstone {
         System.exit(ExitCode.USAGE);
       }
     }
-    System.exit(commandLine().execute(args));
+    System.exit(commandLineFor(List.of(args)).execute(args));
   }
 
+  /** With every command, and those that other jars add, as the benchmark's does. */
   static CommandLine commandLine() {
-    return new CommandLine(new Quillstone())
+    var root = new CommandLine(new Quillstone());
+    COMMANDS.forEach(root::addSubcommand);
+    ServiceLoader.load(IModelTransformer.class)
+        .forEach(jar -> jar.transform(root.getCommandSpec()));
+    return configured(root);
+  }
+
+  /** Reading the options of all commands would be a good part of a start. The demo runs others. */
+  static CommandLine commandLineFor(List<String> arguments) {
+    return COMMANDS.stream()
+        .filter(type -> type != DemoCommand.class)
+        .filter(type -> arguments.indexOf(type.getAnnotation(Command.class).name()) == 0)
+        .findFirst()
+        .map(type -> configured(new CommandLine(new Quillstone()).addSubcommand(type)))
+        .orElseGet(Quillstone::commandLine);
+  }
+
+  private static CommandLine configured(CommandLine root) {
+    // Only this constructor applies the commands' own transformers.
+    return new CommandLine(root.getCommandSpec())
         .registerConverter(Path.class, LocalPath::parse)
         .setExpandAtFiles(false) // An id or a query may start with @.
         .setPosixClusteredShortOptionsAllowed(false) // Or with -h or -V, and ask for no help.

@@ -43,7 +43,7 @@ public final class InProcessCommand {
     var printed = new ByteArrayOutputStream();
     PRINTED.set(printed);
     try {
-      int exitCode = Quillstone.commandLine().execute(arguments.toArray(String[]::new));
+      int exitCode = Quillstone.commandLineFor(arguments).execute(arguments.toArray(String[]::new));
       return Optional.of(new Program.Result(exitCode, printed.toString(UTF_8)));
     } finally {
       PRINTED.remove();
