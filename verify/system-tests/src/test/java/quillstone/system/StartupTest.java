@@ -21,6 +21,8 @@ class StartupTest {
   @Test
   void theLoadBalancersCheckFailsOnACutOffNodeButNotForWantOfControllers() throws Exception {
     try (var cluster = new RunningCluster(folder, 6, 16, "--heap", "512m")) {
+      assertThat(folder.resolve("n1.log")).content().doesNotContain("index [warm]");
+
       Http cut = cluster.http("n1");
       String peers = "[\"n2\",\"n3\",\"n4\",\"n5\",\"n6\"]";
       String fault = "{\"kind\":\"cut\",\"ms\":600000,\"peers\":" + peers + "}";
@@ -52,9 +54,10 @@ class StartupTest {
   }
 
   @Test
-  void aHeapBeyondTheMemoryStopsTheNode() {
-    // Java first maps in half of what it takes for the memory, which would starve other tests.
-    assertThat(failureOf("-XX:MaxRAM=1g", "2000g", "127.0.0.1")).contains("QUILLSTONE_HEAP");
+  void aHeapBeyondTheMemoryStopsTheNodeBeforeAnyIsMappedIn() {
+    // Were it mapped in, half of the real memory would starve other tests.
+    assertThat(failureOf("-XX:MaxRAM=1g -XX:+PrintCommandLineFlags", "2000g", "127.0.0.1"))
+        .contains("QUILLSTONE_HEAP", "-XX:-AlwaysPreTouch");
   }
 
   private String failureOf(String javaOptions, String heap, String listenHost) {
