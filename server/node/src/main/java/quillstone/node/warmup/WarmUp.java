@@ -63,8 +63,10 @@ public final class WarmUp {
     try (var loop = new ThreadLoop("warm-up-searches", failure::complete);
         var threads = new SocketThreads("warm-up-clients", 1);
         var server = new HttpServer(settings, threads, meters)) {
-      // The log leaves out this thread's slow and partial searches.
-      loop.execute(() -> MDC.put("warm-up", "true"));
+      // The log leaves out these threads' slow and partial searches.
+      Runnable mute = () -> MDC.put("warm-up", "true");
+      loop.execute(mute);
+      threads.group().execute(mute);
       var cluster = new MiniatureCluster(loop, relayed, meters);
       server.serve(CollectionApi.routes(COLLECTION, new StandInDocuments(), cluster));
       server.ready();
