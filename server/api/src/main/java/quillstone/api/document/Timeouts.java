@@ -78,8 +78,7 @@ public final class Timeouts {
 
   /** What a request gets, before it has done anything, if its requester does not wait. */
   public static ApiException abandoned() {
-    return ApiException.overloaded(
-        "the request waited for so long that its client may have given up: send it again");
+    return ApiException.overloaded("the request " + Requester.MAY_HAVE_GONE);
   }
 
   /** Throws that unless the requester still waits. It blocks. */

@@ -9,6 +9,12 @@ import java.util.function.LongPredicate;
  * may call it.
  */
 public interface Requester {
+  /**
+   * Ends the reason of every refusal for a requester that may have gone. The error's type is that
+   * of an overload, so the Java client goes by these words, with nodes of any release.
+   */
+  String MAY_HAVE_GONE = "waited for so long that its client may have given up: send it again";
+
   /** A caller inside the node, which takes whatever outcome comes. */
   Requester INSIDE =
       new Requester() {

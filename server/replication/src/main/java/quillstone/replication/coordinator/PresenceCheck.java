@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Outcome.Refused;
+import quillstone.model.document.Requester;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
 import quillstone.replication.coordinator.StoreRound.Item;
@@ -20,9 +21,7 @@ import quillstone.replication.coordinator.StoreRound.Item;
  */
 record PresenceCheck(Loop loop, Consumer<Item> storeLater) {
   private static final Refused GONE =
-      new Refused(
-          Reason.OVERLOADED,
-          "the write waited for so long that its client may have given up: send it again");
+      new Refused(Reason.OVERLOADED, "the write " + Requester.MAY_HAVE_GONE);
 
   /** The items that may be sent now. Each call's client is asked once for the batch. */
   Batch<Item> screen(Batch<Item> batch) {
