@@ -117,23 +117,7 @@ public record LineageIdentities(
                 .flatMap(mark -> Stream.ofNullable(heirs.get(mark)))
                 .findFirst()
                 .ifPresent(heir -> names.put(name, heir)));
-    return new CollectionCatalog(
-        catalog.entries(),
-        catalog.unsettled(),
-        Collections.unmodifiableMap(names),
-        catalog.leftBehind(),
-        catalog.dropped(),
-        catalog.nextShard(),
-        catalog.era(),
-        catalog.templates(),
-        catalog.copyRecord(),
-        catalog.identities(),
-        catalog.ended(),
-        catalog.remains(),
-        catalog.joins(),
-        catalog.standings(),
-        catalog.releases(),
-        catalog.offsiteRecord());
+    return catalog.withFormerNames(Collections.unmodifiableMap(names));
   }
 
   /** Gives the catalog that one command has made of this one its identities. */

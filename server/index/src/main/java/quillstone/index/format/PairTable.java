@@ -71,7 +71,7 @@ final class PairTable {
     long distance = owner.pairs() + heads * Long.BYTES + rank * Integer.BYTES;
     long entry = owner.pairs() - (int) checkedLong(section, distance);
     section.check(entry, entry + TermEntry.MAX_PLAIN_BYTES);
-    return TermEntry.read(new SectionInput(section, entry)).open(field);
+    return PostingsOpener.open(field, TermEntry.read(new SectionInput(section, entry)));
   }
 
   private static long checkedLong(Section section, long offset) {

@@ -1,13 +1,11 @@
 package quillstone.index.format;
 
-import quillstone.index.legacy.BucketPostings;
-
 /** How a term's postings are laid out. It follows from their number and the segment's size. */
 enum PostingsLayout {
   /** {@link WrittenListPostings}. */
   LIST,
 
-  /** {@link FlatPostings}, or {@link BucketPostings} in a segment of the oldest version. */
+  /** {@link FlatPostings}, or {@code BucketPostings} in a segment of the oldest version. */
   FLAT,
 
   /** {@link BitmapPostings}. */

@@ -75,7 +75,7 @@ public final class TermDictionary {
 
   public @Nullable Postings find(HashedTerm term) {
     TermEntry entry = entryOf(term);
-    return entry == null ? null : entry.open(field);
+    return entry == null ? null : PostingsOpener.open(field, entry);
   }
 
   public @Nullable TermEntry entryOf(HashedTerm term) {
@@ -216,7 +216,7 @@ public final class TermDictionary {
     @Override
     public Postings postings() {
       var in = new SectionInput(section, groupOffset + term.offset + term.length);
-      return TermEntry.read(in).open(field);
+      return PostingsOpener.open(field, TermEntry.read(in));
     }
 
     BytesRef seek(int wanted) {

@@ -7,7 +7,6 @@ import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.io.Prefetcher;
 import quillstone.index.io.SectionInput;
-import quillstone.index.legacy.BucketPostings;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.ListPostings;
 import quillstone.index.segment.Postings;
@@ -116,15 +115,6 @@ public record TermEntry(
               * ListPostings.docOf(field.section().getInt(tiersOffset + tier * Integer.BYTES));
     }
     prefetcher.addFromFile(field.section(), postingsOffset, end);
-  }
-
-  Postings open(FieldData field) {
-    return switch (PostingsLayout.of(size, field.documents())) {
-      case LIST -> new WrittenListPostings(field, this);
-      case FLAT ->
-          field.isOldest() ? new BucketPostings(field, this) : new FlatPostings(field, this);
-      case BITMAP -> new BitmapPostings(field, this);
-    };
   }
 
   /** The next tier, which starts where these postings end. */

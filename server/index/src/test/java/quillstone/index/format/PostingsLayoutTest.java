@@ -178,7 +178,7 @@ class PostingsLayoutTest {
     section.pin(root, section.size());
     var in = new SectionInput(section, root);
     var field = new FieldData(section, WrittenSegment.VERSION, documents, new PositionExtents(in));
-    return TermEntry.read(in).open(field);
+    return PostingsOpener.open(field, TermEntry.read(in));
   }
 
   private static int[] between(int[] entries, int from, int to, int minImpact) {

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Alias;
-import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
@@ -24,16 +23,17 @@ import quillstone.model.schema.CopyRecord;
 public final class StoredOrigins {
   private StoredOrigins() {}
 
-  public static CopyRecord convert(CollectionCatalog catalog) {
+  public static CopyRecord convert(
+      List<CollectionEntry> entries, Map<String, Integer> formerNames, int nextShard) {
     var lineages =
-        catalog.entries().stream()
+        entries.stream()
             .filter(CollectionEntry::isListed)
             .collect(Collectors.groupingBy(CollectionEntry::lineage));
     var edges = new ArrayList<Copy>();
     var relatives = new TreeMap<Integer, CopyRecord.Relative>();
     var trailing = new TreeMap<Integer, ShardSet>();
     var guests = new TreeMap<String, List<Integer>>();
-    for (CollectionEntry entry : catalog.entries()) {
+    for (CollectionEntry entry : entries) {
       List<CollectionEntry> members = lineages.getOrDefault(entry.lineage(), List.of());
       CopyOrigin origin = entry.origin();
       if (!entry.isListed() || (origin == null && members.size() == 1)) {
@@ -45,23 +45,21 @@ public final class StoredOrigins {
         edges.add(edgeOf(entry, origin));
         trailing.merge(origin.source(), entry.shards(), ShardSet::union);
         relatives.putIfAbsent(origin.source(), new CopyRecord.Relative(family, 0, 0, 0));
-        aliasesAsGuest(entry, catalog)
+        aliasesAsGuest(entry, entries)
             .forEach(name -> guests.computeIfAbsent(name, _ -> new ArrayList<>()).add(entry.id()));
       }
     }
     // Only the lineage that a name has left is known, so it may have left any that could serve.
     var left = new TreeMap<String, List<Integer>>();
-    catalog
-        .formerNames()
-        .forEach(
-            (name, lineage) ->
-                left.put(
-                    name,
-                    lineages.getOrDefault(lineage, List.of()).stream()
-                        .map(StoredOrigins::homeFor)
-                        .distinct()
-                        .sorted()
-                        .toList()));
+    formerNames.forEach(
+        (name, lineage) ->
+            left.put(
+                name,
+                lineages.getOrDefault(lineage, List.of()).stream()
+                    .map(StoredOrigins::homeFor)
+                    .distinct()
+                    .sorted()
+                    .toList()));
     left.values().removeIf(List::isEmpty);
     edges.sort(Comparator.comparingInt(Copy::source).thenComparingInt(Copy::target));
     return new CopyRecord(
@@ -72,7 +70,7 @@ public final class StoredOrigins {
         List.of(),
         Collections.unmodifiableMap(trailing),
         Map.of(),
-        catalog.nextShard(),
+        nextShard,
         List.of());
   }
 
@@ -84,8 +82,9 @@ public final class StoredOrigins {
         : origin.source();
   }
 
-  private static List<String> aliasesAsGuest(CollectionEntry copy, CollectionCatalog catalog) {
-    CollectionEntry home = catalog.ownerOf(homeFor(copy));
+  private static List<String> aliasesAsGuest(CollectionEntry copy, List<CollectionEntry> entries) {
+    CollectionEntry home =
+        entries.stream().filter(each -> each.id() == homeFor(copy)).findFirst().orElse(null);
     return home == null || home.id() == copy.id()
         ? List.of()
         : home.aliases().keySet().stream()

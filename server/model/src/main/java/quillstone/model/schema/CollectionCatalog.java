@@ -104,123 +104,47 @@ public record CollectionCatalog(
 
   public CollectionCatalog with(
       Map<Integer, LineageIdentity> newIdentities, List<EndedLineage> newEnded) {
-    return new CollectionCatalog(
-        entries,
-        unsettled,
-        formerNames,
-        leftBehind,
-        dropped,
-        nextShard,
-        era,
-        templates,
-        copyRecord,
-        newIdentities,
-        newEnded,
-        remains,
-        joins,
-        standings,
-        releases,
-        offsiteRecord);
+    var copy = new Draft();
+    copy.identities = newIdentities;
+    copy.ended = newEnded;
+    return copy.build();
+  }
+
+  public CollectionCatalog withFormerNames(Map<String, Integer> newNames) {
+    var copy = new Draft();
+    copy.formerNames = newNames;
+    return copy.build();
   }
 
   public CollectionCatalog withCopies(CopyRecord newRecord) {
-    return new CollectionCatalog(
-        entries,
-        unsettled,
-        formerNames,
-        leftBehind,
-        dropped,
-        nextShard,
-        era,
-        templates,
-        newRecord,
-        identities,
-        ended,
-        remains,
-        joins,
-        standings,
-        releases,
-        offsiteRecord);
+    var copy = new Draft();
+    copy.copyRecord = newRecord;
+    return copy.build();
   }
 
   public CollectionCatalog withRemains(List<Remains> newRemains) {
-    return new CollectionCatalog(
-        entries,
-        unsettled,
-        formerNames,
-        leftBehind,
-        dropped,
-        nextShard,
-        era,
-        templates,
-        copyRecord,
-        identities,
-        ended,
-        newRemains,
-        joins,
-        standings,
-        releases,
-        offsiteRecord);
+    var copy = new Draft();
+    copy.remains = newRemains;
+    return copy.build();
   }
 
   public CollectionCatalog withJoins(List<PendingJoin> newJoins, long newReleases) {
-    return new CollectionCatalog(
-        entries,
-        unsettled,
-        formerNames,
-        leftBehind,
-        dropped,
-        nextShard,
-        era,
-        templates,
-        copyRecord,
-        identities,
-        ended,
-        remains,
-        newJoins,
-        standings,
-        newReleases,
-        offsiteRecord);
+    var copy = new Draft();
+    copy.joins = newJoins;
+    copy.releases = newReleases;
+    return copy.build();
   }
 
   public CollectionCatalog withStandings(Map<Integer, BackupStanding> newStandings) {
-    return new CollectionCatalog(
-        entries,
-        unsettled,
-        formerNames,
-        leftBehind,
-        dropped,
-        nextShard,
-        era,
-        templates,
-        copyRecord,
-        identities,
-        ended,
-        remains,
-        joins,
-        Collections.unmodifiableMap(new TreeMap<>(newStandings)),
-        releases,
-        offsiteRecord);
+    var copy = new Draft();
+    copy.standings = Collections.unmodifiableMap(new TreeMap<>(newStandings));
+    return copy.build();
   }
 
   public CollectionCatalog with(Offsite newOffsite) {
-    return new CollectionCatalog(
-        entries,
-        unsettled,
-        formerNames,
-        leftBehind,
-        dropped,
-        nextShard,
-        era,
-        templates,
-        copyRecord,
-        identities,
-        ended,
-        remains,
-        joins,
-        standings,
-        releases,
-        newOffsite.equals(Offsite.NONE) ? null : newOffsite);
+    var copy = new Draft();
+    copy.offsiteRecord = newOffsite.equals(Offsite.NONE) ? null : newOffsite;
+    return copy.build();
   }
 
   public Offsite offsite() {
@@ -241,7 +165,7 @@ public record CollectionCatalog(
   }
 
   public CopyRecord copies() {
-    return copyRecord == null ? StoredOrigins.convert(this) : copyRecord;
+    return copyRecord == null ? StoredOrigins.convert(entries, formerNames, nextShard) : copyRecord;
   }
 
   /** The collection that has the shard, unless that is gone or not yet known here. */
@@ -334,5 +258,38 @@ public record CollectionCatalog(
   /** The shards of the collections that have been deleted, and are not yet dropped. */
   public ShardSet closing() {
     return ShardSet.unionOf(entries, each -> each.isClosing() ? each.shards() : ShardSet.EMPTY);
+  }
+
+  /** A copy that is being changed. */
+  private final class Draft {
+    Map<String, Integer> formerNames = formerNames();
+    @Nullable CopyRecord copyRecord = copyRecord();
+    Map<Integer, LineageIdentity> identities = identities();
+    List<EndedLineage> ended = ended();
+    List<Remains> remains = remains();
+    List<PendingJoin> joins = joins();
+    Map<Integer, BackupStanding> standings = standings();
+    long releases = releases();
+    @Nullable Offsite offsiteRecord = offsiteRecord();
+
+    CollectionCatalog build() {
+      return new CollectionCatalog(
+          entries,
+          unsettled,
+          formerNames,
+          leftBehind,
+          dropped,
+          nextShard,
+          era,
+          templates,
+          copyRecord,
+          identities,
+          ended,
+          remains,
+          joins,
+          standings,
+          releases,
+          offsiteRecord);
+    }
   }
 }
