@@ -259,6 +259,7 @@ public final class Dispatcher {
     boolean sweep = !sinceSweep.isUnder(SWEEP_NANOS, awakeNanos);
     if (sweep) {
       sinceSweep.restart(awakeNanos);
+      router.topology().noteThreads(peers);
     }
     review(peers, sweep, awakeNanos);
     queueNanos =

@@ -75,6 +75,11 @@ final class Peer {
     return liveness.is(orWorse, nowNanos);
   }
 
+  /** How many jobs it can work on at once, or 0 until it has said. */
+  int parallelism() {
+    return parallelism;
+  }
+
   /** The processor time that it would need to rank so many shards. */
   long costNanos(int shards) {
     return shards * shardNanos;

@@ -41,6 +41,11 @@ final class Topology {
   /** A leaf then gets about 500 requests a second. */
   private static final long TICK_NANOS_PER_COORDINATOR = MICROSECONDS.toNanos(650);
 
+  /** One of several threads can take more, and each tick's wait is in a search twice. */
+  private static final long MOST_FOR_LARGE_LEAVES_NANOS = MILLISECONDS.toNanos(3);
+
+  private static final int LARGE_LEAF_THREADS = 4;
+
   /** A leaf that is behind gets about 250 calls a second for each thread, from all askers. */
   private static final long SPACING_NANOS_PER_ASKER = MICROSECONDS.toNanos(4_000);
 
@@ -74,6 +79,8 @@ final class Topology {
   private final Cover cover;
   private final int leaves;
   private final long tickNanos;
+  private final long largeLeavesTickNanos;
+  private boolean hasLargeLeaves;
 
   /** Queues that hold each shard at most once. */
   private record Tier(List<ShardQueue> queues, ShardIndex index) {
@@ -104,10 +111,11 @@ final class Topology {
     int count = Math.min(sorted.size(), cellCount(leaves, relays.size(), settings));
     int asked = level == Level.COORDINATOR && count > 0 ? count : leaves;
     int askedAtOnce = level == Level.RELAY ? Math.ceilDiv(leaves, Math.max(1, count)) : asked;
-    tickNanos =
-        settings.tickNanos() != ScatterSettings.AUTOMATIC
-            ? settings.tickNanos()
-            : automaticTickNanos(asked, askedAtOnce, coordinators.size());
+    long forLeavesNanos = TICK_NANOS_PER_COORDINATOR * coordinators.size();
+    tickNanos = tickNanos(settings, asked, askedAtOnce, forLeavesNanos);
+    largeLeavesTickNanos =
+        tickNanos(
+            settings, asked, askedAtOnce, Math.min(forLeavesNanos, MOST_FOR_LARGE_LEAVES_NANOS));
 
     int askers =
         count == 0
@@ -115,7 +123,7 @@ final class Topology {
             : Math.min(relays.size() / count, RELAYS_PER_COORDINATOR * coordinators.size());
     // At worst it is skipped at two ticks of three, as it is while its fellows take their turns.
     long spacingNanos = Math.min(SPACING_NANOS_PER_ASKER * askers, 5 * tickNanos / 2);
-    LongSupplier batchNanos = () -> Math.max(tickNanos, settings.beat().periodNanos());
+    LongSupplier batchNanos = () -> Math.max(tickNanos(), settings.beat().periodNanos());
     var ofCopysets = new ArrayList<ShardQueue>();
     ShardSet wanted = level == Level.RELAY && nodes > FEW_PEERS ? relayed : allShards;
     for (int cell = 0; cell < count; cell++) {
@@ -191,7 +199,18 @@ final class Topology {
   }
 
   long tickNanos() {
-    return tickNanos;
+    return hasLargeLeaves ? largeLeavesTickNanos : tickNanos;
+  }
+
+  /** Looks at how many threads the leaves have said that they have. */
+  void noteThreads(List<Peer> peers) {
+    hasLargeLeaves =
+        peers.stream()
+                .filter(peer -> peer.level == Level.LEAF && peer.parallelism() > 0)
+                .mapToInt(Peer::parallelism)
+                .min()
+                .orElse(0)
+            >= LARGE_LEAF_THREADS;
   }
 
   boolean hasRelays() {
@@ -248,9 +267,12 @@ final class Topology {
   }
 
   /** Spares askers and leaves up to a long tick, and past it only an asker's network. */
-  private static long automaticTickNanos(int peers, int peersAtOnce, int coordinators) {
-    long sparingNanos =
-        Math.max(TICK_NANOS_PER_PEER * peers, TICK_NANOS_PER_COORDINATOR * coordinators);
+  private static long tickNanos(
+      ScatterSettings settings, int peers, int peersAtOnce, long forLeavesNanos) {
+    if (settings.tickNanos() != ScatterSettings.AUTOMATIC) {
+      return settings.tickNanos();
+    }
+    long sparingNanos = Math.max(TICK_NANOS_PER_PEER * peers, forLeavesNanos);
     long leastNanos =
         Math.clamp(LEAST_NANOS_PER_PEER * peersAtOnce, MIN_TICK_NANOS, MAX_TICK_NANOS);
     return Math.max(leastNanos, Math.min(sparingNanos, LONG_TICK_NANOS));

@@ -29,6 +29,16 @@ final class QueryWindow {
   /** With this mean, nearly all searches are done in the usual time. */
   private static final double MOST_AIM_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * Most queues come of a pause, and go with it. So there are places for this much more while the
+   * queue leaves a search its time, unless overload lasts. See journal/riding-out-a-pause.md.
+   */
+  private static final double SLACK_NANOS = MILLISECONDS.toNanos(60);
+
+  // The slack shrinks to nothing between these queues.
+  private static final long BEARABLE_NANOS = MILLISECONDS.toNanos(60);
+  private static final long UNBEARABLE_NANOS = MILLISECONDS.toNanos(110);
+
   /** Where the queue is in a node's loop, each of a search's rounds and hedges stands in it. */
   private static final double LEAST_AIM_NANOS = MILLISECONDS.toNanos(55);
 
@@ -76,6 +86,7 @@ final class QueryWindow {
   private int held;
   private long holdNanos = NOTICE_NANOS;
   private double aimNanos = MOST_AIM_NANOS;
+  private double slackNanos;
 
   /** The searches that ended, each fading with age. */
   private double ended;
@@ -100,6 +111,9 @@ final class QueryWindow {
     holdNanos =
         NOTICE_NANOS
             + Math.max(2 * recentQueueNanos, QUEUES_HELD * (recentQueueNanos - SHORT_NANOS));
+    double bearable =
+        (double) (UNBEARABLE_NANOS - recentQueueNanos) / (UNBEARABLE_NANOS - BEARABLE_NANOS);
+    slackNanos = refusals.showOverload(nowNanos) ? 0 : SLACK_NANOS * Math.clamp(bearable, 0, 1);
     boolean strained = refusals.showOverload(nowNanos) || nowNanos - ranOutNanos < CALM_NANOS;
     double rise = seesQueue() && strained ? TOLERATED_SHARE : RISE;
     aimNanos = Math.min(MOST_AIM_NANOS, aimNanos + rise * gapNanos);
@@ -121,7 +135,7 @@ final class QueryWindow {
     double trust = (aimNanos - LEAST_AIM_NANOS) / (MOST_AIM_NANOS - LEAST_AIM_NANOS);
     double calm = Math.min(1, LONG_HOLD_NANOS / holdNanos);
     double least = refusing && seesQueue() ? 0 : AT_REST * trust * trust * calm;
-    return Math.max(least, SPARE + ended * aimNanos / MEMORY_NANOS);
+    return Math.max(least, SPARE + ended * (aimNanos + trust * slackNanos) / MEMORY_NANOS);
   }
 
   boolean hasRoom() {
