@@ -1,7 +1,6 @@
 package quillstone.bench.cluster;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -28,22 +27,17 @@ public final class ServerCounters {
   private static final long SPREAD_MILLIS = 800;
 
   private final Target target;
-
-  private record Reading(Map<String, Double> counters, long nanos) {}
-
-  /** Each node's last reading. */
-  private final Map<Integer, Reading> readings = new HashMap<>();
+  private final CounterRises rises = new CounterRises();
 
   public ServerCounters(Target target) {
     this.target = target;
   }
 
   /** Reads every node, and reports for each that answers how far its counters have risen. */
-  public CompletableFuture<Void> poll(Consumer<Map<String, Double>> rises) {
+  public CompletableFuture<Void> poll(Consumer<Map<String, Double>> second) {
     return CompletableFuture.allOf(
             IntStream.range(0, target.members().size())
-                .mapToObj(
-                    node -> ask(node).thenAccept(page -> rises.accept(rise(node, page.text()))))
+                .mapToObj(node -> read(node, second))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null);
   }
@@ -56,7 +50,13 @@ public final class ServerCounters {
             CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS));
   }
 
-  private synchronized Map<String, Double> rise(int node, String page) {
+  private CompletableFuture<Void> read(int node, Consumer<Map<String, Double>> second) {
+    rises.noteAsked(node, second);
+    return ask(node)
+        .thenAccept(page -> rises.noteRead(node, counters(page.text()), System.nanoTime(), second));
+  }
+
+  private static Map<String, Double> counters(String page) {
     var now = new TreeMap<String, Double>();
     for (String line : page.lines().filter(each -> each.contains("_total")).toList()) {
       Matcher counter = COUNTER.matcher(line);
@@ -65,18 +65,6 @@ public final class ServerCounters {
         now.put(counter.group(1) + labels, Double.parseDouble(counter.group(3)));
       }
     }
-    long nowNanos = System.nanoTime();
-    Reading before = readings.put(node, new Reading(now, nowNanos));
-    var rise = new TreeMap<String, Double>();
-    if (before != null) {
-      // A reading that came late would otherwise pass for a busy second.
-      double seconds = (nowNanos - before.nanos) / 1e9;
-      double stretch = Math.max(1, seconds / Math.max(1, Math.floor(seconds)));
-      now.forEach(
-          (name, value) ->
-              rise.put(
-                  name, Math.max(0, value - before.counters.getOrDefault(name, 0.0)) / stretch));
-    }
-    return rise;
+    return now;
   }
 }

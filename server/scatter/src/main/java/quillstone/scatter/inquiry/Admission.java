@@ -125,9 +125,11 @@ final class Admission implements Gate {
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
     if (inSockets.get().isExceeded(waitedNanos, timeoutNanos, loop.nanos())) {
       noteRefusal(/* unread= */ true);
-      return false;
+    } else if (mayWait(timeoutNanos)) {
+      return true;
     }
-    return mayWait(timeoutNanos);
+    window.noteOffer();
+    return false;
   }
 
   @Override
@@ -169,6 +171,7 @@ final class Admission implements Gate {
   }
 
   private synchronized boolean tryAdmit(Ticket ticket) {
+    window.noteOffer();
     boolean admitted = mayWait(ticket.timeoutNanos());
     unstarted += admitted ? 1 : 0;
     return admitted;

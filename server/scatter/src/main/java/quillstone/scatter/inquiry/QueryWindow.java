@@ -31,13 +31,17 @@ final class QueryWindow {
 
   /**
    * Most queues come of a pause, and go with it. So there are places for this much more while the
-   * queue leaves a search its time, unless overload lasts. See journal/riding-out-a-pause.md.
+   * queue leaves a search its time, unless a flood has made it. See journal/riding-out-a-pause.md.
    */
   private static final double SLACK_NANOS = MILLISECONDS.toNanos(60);
 
   // The slack shrinks to nothing between these queues.
   private static final long BEARABLE_NANOS = MILLISECONDS.toNanos(60);
   private static final long UNBEARABLE_NANOS = MILLISECONDS.toNanos(110);
+
+  // In a flood, this many times as many searches have just been offered as usually end.
+  private static final double FLOOD = 1.35;
+  private static final double OFFERS_NANOS = MILLISECONDS.toNanos(100);
 
   /** Where the queue is in a node's loop, each of a search's rounds and hedges stands in it. */
   private static final double LEAST_AIM_NANOS = MILLISECONDS.toNanos(55);
@@ -91,6 +95,9 @@ final class QueryWindow {
   /** The searches that ended, each fading with age. */
   private double ended;
 
+  /** Those that were offered, each fading sooner. */
+  private double offered;
+
   private long endedNanos;
   private long ranOutNanos;
   private long lastNanos;
@@ -113,13 +120,20 @@ final class QueryWindow {
             + Math.max(2 * recentQueueNanos, QUEUES_HELD * (recentQueueNanos - SHORT_NANOS));
     double bearable =
         (double) (UNBEARABLE_NANOS - recentQueueNanos) / (UNBEARABLE_NANOS - BEARABLE_NANOS);
-    slackNanos = refusals.showOverload(nowNanos) ? 0 : SLACK_NANOS * Math.clamp(bearable, 0, 1);
+    offered *= Math.max(0, 1 - gapNanos / OFFERS_NANOS);
+    boolean flooded = offered / OFFERS_NANOS > FLOOD * ended / MEMORY_NANOS;
+    slackNanos = flooded ? 0 : SLACK_NANOS * Math.clamp(bearable, 0, 1);
     boolean strained = refusals.showOverload(nowNanos) || nowNanos - ranOutNanos < CALM_NANOS;
     double rise = seesQueue() && strained ? TOLERATED_SHARE : RISE;
     aimNanos = Math.min(MOST_AIM_NANOS, aimNanos + rise * gapNanos);
     while (!places.isEmpty() && nowNanos - places.getFirst().takenNanos >= holdNanos) {
       free(places.removeFirst());
     }
+  }
+
+  /** Hears once of each search that comes, whatever becomes of it. */
+  void noteOffer() {
+    offered++;
   }
 
   boolean seesQueue() {

@@ -121,6 +121,18 @@ class AdmissionTest {
   }
 
   @Test
+  void aQueueThatLeavesSearchesTheirTimeRefusesNoneOfTheUsualRate() {
+    takes = _ -> 60 * MILLIS;
+    stream(3, 3_000);
+    refused = 0;
+    queueNanos = 55 * MILLIS;
+    takes = _ -> 125 * MILLIS;
+    stream(3, 1_000);
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void slowQueriesThatWereOvertakenStopNobody() {
     takes = _ -> 10 * MILLIS;
     stream(1, 2_000);
