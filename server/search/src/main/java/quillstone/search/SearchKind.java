@@ -29,6 +29,9 @@ record SearchKind(int features, int terms, int shards, int patience) {
   /** Up to 63 terms. */
   private static final int PLAIN_TERMS = 6;
 
+  /** From 32 terms. */
+  private static final int WORDY_TERMS = 6;
+
   static SearchKind of(Task task, int shards, long remainingNanos) {
     var census = new Census();
     switch (task) {
@@ -52,6 +55,11 @@ record SearchKind(int features, int terms, int shards, int patience) {
   /** Whether it is known to be cheap as a rule, before any of it has been tried. */
   boolean isPlain() {
     return measures() || terms <= PLAIN_TERMS;
+  }
+
+  /** Whether it has as many terms as a paragraph. */
+  boolean isWordy() {
+    return terms >= WORDY_TERMS;
   }
 
   private static int bits(long number) {

@@ -54,8 +54,13 @@ final class SearchScheduler implements AutoCloseable {
   private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-  /** A pasted paragraph needs some thirty times the mean, and is still an ordinary search. */
   private static final int FIRST_TURN_IN_MEANS = 64;
+
+  /**
+   * A pasted paragraph needs some thirty times the mean, a few need twice that, and all are
+   * ordinary searches. On a busy node the backlog would make them late.
+   */
+  private static final int WORDY_FIRST_TURN_IN_MEANS = 128;
 
   private static final int SEARCHES_IN_MEAN = 64;
 
@@ -283,8 +288,12 @@ final class SearchScheduler implements AutoCloseable {
         && (double) (fresh.size() * meanNanos) > working * patience * WORTH_WAKING_NANOS;
   }
 
-  private long firstTurnNanos() {
-    return Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
+  private long firstTurnNanos(ScheduledWork work) {
+    return turnNanos(work.kind().isWordy() ? WORDY_FIRST_TURN_IN_MEANS : FIRST_TURN_IN_MEANS);
+  }
+
+  private long turnNanos(int means) {
+    return Math.clamp(means * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
   }
 
   private boolean isQuiet() {
@@ -319,8 +328,8 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private void runFresh(ScheduledWork work) {
-    long turnNanos = firstTurnNanos();
-    long countedNanos = turnNanos / FIRST_TURN_IN_MEANS * COSTLY_IN_MEANS;
+    long turnNanos = firstTurnNanos(work);
+    long countedNanos = turnNanos(FIRST_TURN_IN_MEANS) / FIRST_TURN_IN_MEANS * COSTLY_IN_MEANS;
     // One whose time ran out in a pause ends at once, and must not count against its kind.
     if (!work.isPart() && backlog.suspects(work.kind()) && work.remainingNanos() > 0) {
       countedNanos = demote(work, 0) ? countedNanos : meanNanos;
@@ -372,7 +381,7 @@ final class SearchScheduler implements AutoCloseable {
     if (batches > batchesBefore || !fresh.isEmpty()) {
       nextCostlyNanos = now + Math.min(MAX_PAUSE_NANOS, (long) ((now - start) * pausePerTurn));
     }
-    backlog.settle(entry, progress, now - start, firstTurnNanos(), now);
+    backlog.settle(entry, progress, now - start, firstTurnNanos(entry.work), now);
   }
 
   private Progress runUnlocked(ScheduledWork work, long nanos) {

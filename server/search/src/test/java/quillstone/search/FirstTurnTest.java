@@ -40,8 +40,22 @@ class FirstTurnTest implements SchedulerClock {
     assertThat(firstTurnOf(nanos)).isGreaterThan(nanos);
   }
 
-  /** Runs a search to its end, which a second turn always reaches. */
+  @Test
+  void aParagraphOfAHundredTimesTheMeanEndsInItsFirstTurnAndAShortQueryDoesNot() {
+    long meanNanos = 4 * ORDINARY_NANOS;
+    IntStream.range(0, 400).forEach(_ -> firstTurnOf(meanNanos));
+
+    assertThat(firstTurnOf(100 * meanNanos)).isLessThan(100 * meanNanos);
+    assertThat(firstTurnOf(100 * meanNanos, new SearchKind(0, 6, 0, 0)))
+        .isGreaterThan(100 * meanNanos);
+  }
+
   private long firstTurnOf(long costNanos) {
+    return firstTurnOf(costNanos, new SearchKind(0, 0, 0, 0));
+  }
+
+  /** Runs a search to its end, which a second turn always reaches. */
+  private long firstTurnOf(long costNanos, SearchKind kind) {
     var ended = new CompletableFuture<Long>();
     var work =
         new ScheduledWork() {
@@ -61,7 +75,7 @@ class FirstTurnTest implements SchedulerClock {
 
           @Override
           public SearchKind kind() {
-            return new SearchKind(0, 0, 0, 0);
+            return kind;
           }
 
           @Override

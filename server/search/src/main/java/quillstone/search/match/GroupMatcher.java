@@ -11,7 +11,7 @@ import quillstone.index.segment.DocWindow;
  */
 final class GroupMatcher extends Matcher {
   /** A deferred clause is bound at once in so many documents, since its estimate matters there. */
-  private static final int MANY_DOCS = 1 << 14;
+  private static final int MANY_DOCS = 1 << 15;
 
   /** A list that is shorter than the lead's by this factor is scanned if its tier does not fit. */
   private static final int MINOR_LIST = 4;

@@ -25,7 +25,7 @@ final class SumPlan {
   private static final double LEAST_LEFT_BY_FLOOR = 1 / 60000.0;
 
   /** In a window no longer than this, waiting for the start of each list takes most of the time. */
-  private static final int SHORT_WINDOW_WORDS = 128;
+  private static final int SHORT_WINDOW_WORDS = 512;
 
   // The highest score, and about the highest that any document gets.
   final double bound;
