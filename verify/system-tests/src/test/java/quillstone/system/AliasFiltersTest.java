@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -312,6 +313,34 @@ class AliasFiltersTest {
     calls.ok("PUT " + index + "/_mapping", alias.formatted("unused"));
     calls.ok("DELETE " + index + "/_doc/held", "");
     calls.ok("PUT " + index + "/_mapping", alias.formatted("case.sealed"));
+    assertThat(calls.send("PUT " + index + "/_doc/held", "{'case.sealed': true}").status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void aSavedSearchThatNewFieldsPushPastALimitIsNamedAndStopsNoOther() {
+    String prefixes = IntStream.range(0, 100).mapToObj(i -> "w" + i + "*").collect(joining(" "));
+    calls.ok(
+        "PUT /crowded",
+        """
+        {'aliases': {'crowded-open': {'filter': {'term': {'open': true}}}}, 'mappings': {'properties': {
+          'q': {'type': 'percolator'}, 'open': {'type': 'boolean'}, 'a': {'type': 'text'}}}}""");
+    calls.ok(
+        "PUT /crowded/_doc/wide", "{'q': {'query_string': {'query': '%s'}}}".formatted(prefixes));
+    calls.ok("PUT /crowded/_doc/plain", "{'open': true, 'q': {'match': {'a': 'lease'}}}");
+    calls.ok("PUT /crowded/_doc/other", "{'b': 'x', 'c': 'x'}");
+    String percolate =
+        "{'query': {'percolate': {'field': 'q', 'document': {'a': 'lease', 'c': 'w1'}}}}";
+
+    assertThat(calls.ids("crowded", percolate)).containsExactly("plain");
+    for (String call : List.of("_search", "_count")) {
+      assertThat(calls.send("POST /crowded/" + call, percolate).text())
+          .contains(
+              "\"failed\":1", "\"skipped_searches\":1", "saved search [wide] could not be run");
+    }
+    assertThat(calls.send("POST /crowded-open/_search", percolate).text())
+        .contains("\"failed\":0")
+        .doesNotContain("wide");
   }
 
   @Test

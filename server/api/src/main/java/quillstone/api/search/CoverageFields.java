@@ -12,9 +12,19 @@ final class CoverageFields {
    * Writes {@code timed_out} and {@code _shards}, which stock clients see, and {@code coverage}.
    */
   static void write(JsonGenerator json, Coverage coverage) throws IOException {
+    write(json, coverage, SkippedSearches.NONE);
+  }
+
+  /** A shard with a skipped search has answered, and counts as failed all the same. */
+  static void write(JsonGenerator json, Coverage coverage, SkippedSearches skipped)
+      throws IOException {
     boolean partial = coverage.partial();
     json.writeBooleanField("timed_out", partial);
-    writeShards(json, coverage.shardCount(), coverage.covered().size());
+    writeShards(
+        json,
+        coverage.shardCount(),
+        Math.max(0, coverage.covered().size() - skipped.shardCount()),
+        skipped);
     json.writeObjectFieldStart("coverage");
     json.writeBooleanField("partial", partial);
     json.writeStringField("covered", coverage.covered().toString());
@@ -25,15 +35,26 @@ final class CoverageFields {
     if (coverage.unconfirmedNames()) {
       json.writeBooleanField("may_lack_indices", true);
     }
+    if (skipped.count() > 0) {
+      json.writeNumberField("skipped_searches", skipped.count());
+    }
     json.writeEndObject();
   }
 
   static void writeShards(JsonGenerator json, int total, int successful) throws IOException {
+    writeShards(json, total, successful, SkippedSearches.NONE);
+  }
+
+  private static void writeShards(
+      JsonGenerator json, int total, int successful, SkippedSearches skipped) throws IOException {
     json.writeObjectFieldStart("_shards");
     json.writeNumberField("total", total);
     json.writeNumberField("successful", successful);
     json.writeNumberField("skipped", 0);
     json.writeNumberField("failed", total - successful);
+    if (skipped.count() > 0) {
+      skipped.writeFailures(json);
+    }
     json.writeEndObject();
   }
 }

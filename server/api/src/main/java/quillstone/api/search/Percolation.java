@@ -29,6 +29,7 @@ import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
 import quillstone.search.HeldDocuments;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.account.TooMuchWorkException;
 
 /**
  * One {@code percolate} clause on one index: its documents, and the saved searches that have been
@@ -40,7 +41,7 @@ final class Percolation {
   private static final int ENTRY_BYTES = 256;
 
   /** It keeps the JSON and not the query, which may be a hundred times as large. */
-  private record Match(byte[] json, BitSet slots) {}
+  private record Match(byte[] json, BitSet slots, @Nullable String failure) {}
 
   /** A saved search that matched, as it was when it was tried. */
   private record Alert(Match match, long version) {}
@@ -96,7 +97,7 @@ final class Percolation {
   }
 
   /** Runs a candidate on the documents. What it keeps is charged to the first account. */
-  void attempt(Hit candidate, SearchAccount kept, SearchAccount work) {
+  void attempt(Hit candidate, SkippedSearches skipped, SearchAccount kept, SearchAccount work) {
     SavedQuery.forEachIn(
         saved,
         candidate.source(),
@@ -105,16 +106,30 @@ final class Percolation {
               tried.computeIfAbsent(
                   SavedQueryTerms.digestOf(json),
                   _ -> {
-                    BitSet slots =
-                        requireNonNull(documents).matches(read(candidate.id(), json).query(), work);
-                    kept.charge(ENTRY_BYTES + (slots.isEmpty() ? 0 : json.length));
-                    return new Match(slots.isEmpty() ? new byte[0] : json, slots);
+                    Match made = run(json, work);
+                    kept.charge(ENTRY_BYTES + made.json.length);
+                    return made;
                   });
-          if (!match.slots.isEmpty()) {
+          if (match.failure != null) {
+            skipped.add(index.name(), candidate.shard(), candidate.id(), match.failure);
+          } else if (!match.slots.isEmpty()) {
             kept.charge(ENTRY_BYTES);
             matchesById.put(candidate.id(), new Alert(match, candidate.version()));
           }
         });
+  }
+
+  /** New fields may have pushed a search past a limit, and that must not stop the others. */
+  private Match run(byte[] json, SearchAccount work) {
+    try {
+      BitSet slots = requireNonNull(documents).matches(read(json).query(), work);
+      return new Match(slots.isEmpty() ? new byte[0] : json, slots, null);
+    } catch (ApiException | TooMuchWorkException e) {
+      if (e instanceof ApiException refusal && refusal.status() != 400) {
+        throw e;
+      }
+      return new Match(new byte[0], new BitSet(), String.valueOf(e.getMessage()));
+    }
   }
 
   void finish() {
@@ -171,7 +186,7 @@ final class Percolation {
     }
     Match match = alert.match;
     HeldDocuments held = requireNonNull(documents);
-    SavedQuery search = read(hit.id(), match.json);
+    SavedQuery search = read(match.json);
     String slotField = alone ? SLOT : SLOT + "_" + clause.name();
     List<Integer> slots = match.slots.stream().boxed().toList();
     notes.slots().put(slotField, slots);
@@ -199,15 +214,8 @@ final class Percolation {
     }
   }
 
-  private SavedQuery read(String id, byte[] json) {
-    try {
-      return SavedQuery.parse(mapping, json, nowMillis);
-    } catch (ApiException e) {
-      throw e.status() == 400
-          ? ApiException.badRequest(
-              "saved search [%s] no longer fits the mapping: %s".formatted(id, e.getMessage()))
-          : e;
-    }
+  private SavedQuery read(byte[] json) {
+    return SavedQuery.parse(mapping, json, nowMillis);
   }
 
   private Query ids() {

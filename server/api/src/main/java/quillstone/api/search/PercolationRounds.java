@@ -52,6 +52,7 @@ final class PercolationRounds {
   private final SearchPolicy policy;
   private final Allowance room;
   private final SearchAccount kept = newAccount();
+  private final SkippedSearches skipped = new SkippedSearches();
 
   /** What runs the search proper, and gives its answer to the presenter. */
   interface Proper {
@@ -144,7 +145,7 @@ final class PercolationRounds {
           for (Hit hit : hits) {
             try (SearchAccount work = newAccount()) {
               work.poll();
-              each.attempt(hit, kept, work);
+              each.attempt(hit, skipped, kept, work);
             }
           }
           if (hits.size() == PAGE) {
@@ -225,7 +226,8 @@ final class PercolationRounds {
             plan.indices(),
             plan.request(),
             plan.searches(),
-            hit -> notes.getOrDefault(hit, HitNotes.NONE)),
+            hit -> notes.getOrDefault(hit, HitNotes.NONE),
+            skipped),
         new Answer.Found(
             found.ranked().withHits(hits), found.coverage(), found.statistics(), found.cutTerms()));
   }

@@ -172,7 +172,7 @@ public final class SearchApi {
             IndexSelection.of(request.parameters()),
             (parser, _) -> parser.count(request.parameters(), body, policy),
             NO_OTHERS,
-            (_, found, _) -> countOf(found))
+            (plan, found, _) -> countOf(plan, found))
         .thenApply(Result::toResponse);
   }
 
@@ -189,13 +189,13 @@ public final class SearchApi {
         });
   }
 
-  private static Result countOf(Answer.Found found) {
+  private static Result countOf(SearchPlan plan, Answer.Found found) {
     return new Result(
         200,
         0,
         json -> {
           json.writeNumberField("count", found.ranked().total());
-          CoverageFields.write(json, found.coverage());
+          CoverageFields.write(json, found.coverage(), plan.skipped());
         });
   }
 

@@ -30,14 +30,18 @@ import quillstone.model.search.SortKey;
  * @param notes gives what to add to each hit of the page
  */
 record SearchPlan(
-    List<Index> indices, SearchRequest request, Searches searches, Function<Hit, HitNotes> notes) {
+    List<Index> indices,
+    SearchRequest request,
+    Searches searches,
+    Function<Hit, HitNotes> notes,
+    SkippedSearches skipped) {
   /** Each takes a place in the coordinator's window, and a copy of the query. */
   private static final int MAX_INDICES = 200;
 
   private static final long MAX_QUERY_BYTES = 16 << 20;
 
   SearchPlan(List<Index> indices, SearchRequest request, Searches searches) {
-    this(indices, request, searches, _ -> HitNotes.NONE);
+    this(indices, request, searches, _ -> HitNotes.NONE, SkippedSearches.NONE);
   }
 
   static SearchPlan of(

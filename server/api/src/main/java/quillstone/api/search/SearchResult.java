@@ -158,7 +158,7 @@ record SearchResult(
     if (request.pit() != null) {
       json.writeStringField("pit_id", request.pit().text());
     }
-    CoverageFields.write(json, found.coverage());
+    CoverageFields.write(json, found.coverage(), plan.skipped());
     json.writeObjectFieldStart("hits");
     if (showsTotal()) {
       HitWriter.writeTotal(json, total(), isTotalExact());

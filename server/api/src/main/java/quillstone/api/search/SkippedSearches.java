@@ -1,0 +1,63 @@
+package quillstone.api.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The saved searches that might have matched a percolated document, and could not be run. Owned by
+ * one thread at a time.
+ */
+final class SkippedSearches {
+  /** Nothing is ever added to it. */
+  static final SkippedSearches NONE = new SkippedSearches();
+
+  private static final int MAX_NAMED = 100;
+  private static final int MAX_REASON_CHARS = 500;
+
+  private record Place(String index, int shard) {}
+
+  private record Skipped(Place place, String id, String reason) {}
+
+  private final List<Skipped> named = new ArrayList<>(0);
+  private final Set<Place> shards = new HashSet<>();
+  private int count;
+
+  void add(String index, int shard, String id, String reason) {
+    var place = new Place(index, shard);
+    shards.add(place);
+    if (++count <= MAX_NAMED) {
+      named.add(
+          new Skipped(place, id, reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS))));
+    }
+  }
+
+  int count() {
+    return count;
+  }
+
+  int shardCount() {
+    return shards.size();
+  }
+
+  /** Writes the {@code failures} of {@code _shards}, where stock clients look. */
+  void writeFailures(JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("failures");
+    for (Skipped each : named) {
+      json.writeStartObject();
+      json.writeNumberField("shard", each.place.shard);
+      json.writeStringField("index", each.place.index);
+      json.writeObjectFieldStart("reason");
+      json.writeStringField("type", "saved_search_exception");
+      json.writeStringField(
+          "reason", "saved search [%s] could not be run: %s".formatted(each.id, each.reason));
+      json.writeStringField("id", each.id);
+      json.writeEndObject();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}
