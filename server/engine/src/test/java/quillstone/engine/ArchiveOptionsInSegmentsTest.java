@@ -48,7 +48,8 @@ class ArchiveOptionsInSegmentsTest {
               new FieldRules.Similarity(0.7f, 0.1f),
               "strong",
               new FieldRules.Similarity(3, 1)),
-          Map.of("title", "weak", "body", "strong", "kind", "weak"));
+          Map.of("title", "weak", "body", "strong", "kind", "weak"),
+          Map.of());
 
   @TempDir Path folder;
   private SplittableRandom random;

@@ -38,7 +38,7 @@ class LevellingTest {
 
     noCopies.lift();
 
-    assertThat(level().complete()).isTrue();
+    assertThat(level()).matches(Levelling::complete).matches(Levelling::exhaustive);
     assertThat(Action.TAKEDOWN).isIn(trio.heldBy(B, "1").action(), trio.heldBy(C, "1").action());
   }
 
@@ -62,6 +62,7 @@ class LevellingTest {
     Levelling result = level();
 
     assertThat(result.complete()).isTrue();
+    assertThat(result.exhaustive()).isFalse();
     assertThat(result.sources()).map(Levelling.Source::node).containsExactlyInAnyOrder(B, C);
   }
 

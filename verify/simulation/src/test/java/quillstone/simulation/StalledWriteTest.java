@@ -1,5 +1,6 @@
 package quillstone.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.X;
@@ -11,8 +12,10 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.state.CollectionCommand.BeginCopy;
+import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
@@ -24,6 +27,27 @@ import quillstone.records.lineage.CollectionService;
 
 class StalledWriteTest {
   private final Script script = new Script();
+
+  /** It would come after the documents had been checked for that name. */
+  @ParameterizedTest(name = "a watch on {0}")
+  @CsvSource({"sealed, false", "other, true"})
+  void aPutIsNotSentAgainOnceAFieldAliasIsAboutToTakeOneOfItsNames(String name, boolean written) {
+    CollectionService collections = script.cluster.node(Y).front().collections();
+    Write put = new Write(Action.PUT, script.put(0).id(), 0, "{\"sealed\": true}".getBytes(UTF_8));
+    var stall = script.fabric.drop(carrying(put));
+    var outcome = script.begin(X, put);
+    script.world.runFor(100 * MILLIS);
+
+    var _ =
+        script.world.await(
+            collections.remap(
+                0, it -> it.with(it.rules().watching(Map.of(name, 1L))), 5 * SECONDS));
+    script.world.runFor(300 * MILLIS);
+    stall.lift();
+
+    assertThat(script.world.await(outcome))
+        .isInstanceOf(written ? Outcome.Written.class : Outcome.Unknown.class);
+  }
 
   /** Its coordinator may die once it is stored, so only its stamp can lead a catch-up to it. */
   @ParameterizedTest(name = "external version {0}")

@@ -80,24 +80,30 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
     }
     // Most bodies cannot hold a field alias, and an edit of a large mapping is slow.
     String body = new String(request.body(), UTF_8);
-    var aliases =
-        new NewFieldAliases(
-            indices,
-            body.contains("alias") || body.contains("\\u") ? chosen : List.of(),
-            edit,
-            IndexChanges.termsOf(request).timeoutNanos());
+    List<CollectionEntry> suspects =
+        body.contains("alias") || body.contains("\\u") ? chosen : List.of();
+    CollectionAdmin.Terms terms = IndexChanges.termsOf(request);
+    var aliases = new NewFieldAliases(indices, terms.timeoutNanos());
     return IndexChanges.acknowledge(
-        admin
-            .remapAll(
-                chosen.stream().map(CollectionEntry::id).toList(),
-                entry -> {
-                  Mapping before = entry.spec().mapping();
-                  return AliasFilters.requireUnspoilt(before, edit.apply(before), entry.aliases());
-                },
-                IndexChanges.termsOf(request))
+        CompletableFuture.runAsync(() -> aliases.check(suspects, edit), Indices.OFF_LOOP)
+            .thenCompose(
+                _ ->
+                    admin.remapAll(
+                        chosen.stream().map(CollectionEntry::id).toList(),
+                        entry -> {
+                          Mapping before = entry.spec().mapping();
+                          Mapping after = aliases.confirm(entry, edit.apply(before));
+                          return AliasFilters.requireUnspoilt(before, after, entry.aliases());
+                        },
+                        terms))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    aliases.release();
+                  }
+                })
             .thenApplyAsync(
                 done -> {
-                  aliases.confirm();
                   LateFieldSettlement.settleEmpty(indices, chosen);
                   return done;
                 },

@@ -2,10 +2,6 @@ package quillstone.api.index;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,8 +12,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
-import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceFilter;
 import quillstone.model.schema.SourceParser;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
@@ -45,7 +41,7 @@ final class StoredValues {
 
   /** The id of a document with any value at or under the path, or null. */
   @Nullable String holderOf(String path) {
-    return first(new Query.MatchAll(), path, StoredValues::hasValue);
+    return first(new Query.MatchAll(), path, source -> SourceFilter.hasValueAt(path, source));
   }
 
   /** Whether some document may have a value for this added field, and is not indexed by it. */
@@ -100,19 +96,6 @@ final class StoredValues {
         "unavailable_shards_exception",
         "not all documents of [%s] could be checked in time: raise [timeout]"
             .formatted(index.get().name()));
-  }
-
-  private static boolean hasValue(byte[] source) {
-    try (JsonParser json = Json.VALIDATED.createParser(source)) {
-      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-        if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
-          return true;
-        }
-      }
-      return false;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static boolean hasValue(SourceParser parser, byte[] source) {

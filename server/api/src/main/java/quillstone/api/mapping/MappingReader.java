@@ -101,6 +101,7 @@ final class MappingReader {
   private final List<String> defaultFields = new ArrayList<>();
   private final Map<String, FieldRules.Similarity> similarities = new HashMap<>();
   private final Map<String, String> scoredBy = new HashMap<>();
+  private Map<String, Long> watched = Map.of();
   private long nameChars;
 
   MappingReader(Options root, Reading reading) {
@@ -118,6 +119,7 @@ final class MappingReader {
     root = addition;
     isAddition = true;
     hidden = base.rules().hidden();
+    watched = base.rules().watched();
     aliases.putAll(base.rules().aliases());
     defaultFields.addAll(base.rules().defaultFields());
     similarities.putAll(base.rules().similarities());
@@ -264,7 +266,8 @@ final class MappingReader {
             aliases,
             defaultFields,
             similarities,
-            scoredBy);
+            scoredBy,
+            watched);
     return new Mapping(
         fields,
         k1,
@@ -328,8 +331,19 @@ final class MappingReader {
       var bare = new Mapping(List.of(), 0, 0, List.of(), false, List.of(), analysis.json());
       var rules =
           new FieldRules(
-              Map.of(), "", false, null, List.of(), Map.of(), List.of(), similarities, Map.of());
-      var _ = extend(bare.with(rules), Options.of(name, addition));
+              Map.of(),
+              "",
+              false,
+              null,
+              List.of(),
+              Map.of(),
+              List.of(),
+              similarities,
+              Map.of(),
+              Map.of());
+      if (!extend(bare.with(rules), Options.of(name, addition)).rules().aliases().isEmpty()) {
+        throw new IllegalArgumentException("it may hold no field alias: add that to the mapping");
+      }
     } catch (IllegalArgumentException e) {
       faults.add("dynamic template [" + name + "]: " + e.getMessage());
     }
@@ -495,7 +509,7 @@ final class MappingReader {
     if (!Mapping.isFieldName(name)
         || names.contains(name)
         || objects.containsKey(name)
-        || disabled.contains(name)
+        || disabled.stream().anyMatch(path -> (name + ".").startsWith(path + "."))
         || nested.anyIn(name) != null
         || Stream.concat(names.stream(), aliases.keySet().stream())
             .anyMatch(it -> name.startsWith(it + "."))) {

@@ -23,6 +23,7 @@ import quillstone.model.document.Write;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceFilter;
 import quillstone.model.schema.SourceParser;
 
 /**
@@ -45,6 +46,7 @@ public final class PutValidator {
 
   private final @Nullable UnknownFields unknown;
   private final LoadingCache<ObjectNode, PutValidator> extensions = cacheOf(this::with);
+  private final LoadingCache<String, PutValidator> unwatched = cacheOf(this::withoutWatchOn);
   private final LoadingCache<Integer, SourceParser> earlierParsers;
 
   /** Sets of new fields that filters read, and that are known to spoil none. */
@@ -126,9 +128,24 @@ public final class PutValidator {
     Consumer<SourceParser> validation =
         each -> each.validate(put.body(), Runtime.getRuntime().maxMemory());
 
-    if (!sameMapping || put.fields() < 0 || put.fields() > mapping.added().size()) {
+    if (!sameMapping
+        || put.fields() < 0
+        || put.fields() > mapping.added().size()
+        || !mapping.rules().watched().isEmpty()) {
       return check(put, validation);
     }
+    Write restored = checkAsIndexed(put, validation);
+    for (String alias : mapping.rules().aliases().keySet()) {
+      if (SourceFilter.hasValueAt(alias, put.body())) {
+        throw ApiException.badRequest(
+            "[%s] became a field alias during the backup, whose document [%s] has a value there: restore into an index without that alias"
+                .formatted(alias, put.id()));
+      }
+    }
+    return restored;
+  }
+
+  private Write checkAsIndexed(Write put, Consumer<SourceParser> validation) {
     if (put.fields() < countBeforeLate) {
       try {
         validation.accept(earlierParsers.get(countBeforeLate));
@@ -149,6 +166,11 @@ public final class PutValidator {
   /** This one, or that of the mapping with the source's unknown fields. */
   private PutValidator fitted(byte[] source, Consumer<SourceParser> validation) {
     validate(parser, validation);
+    for (String name : mapping.rules().watched().keySet()) {
+      if (SourceFilter.hasValueAt(name, source)) {
+        return unwatched.get(name).fitted(source, validation);
+      }
+    }
     ObjectNode lacking = unknown == null ? null : unknown.of(source);
     return lacking == null || lacking.isEmpty()
         ? this
@@ -165,6 +187,12 @@ public final class PutValidator {
     }
     requireFiltersUnspoilt(properties, extended);
     return new PutValidator(extended, filters);
+  }
+
+  private PutValidator withoutWatchOn(String name) {
+    var others = new HashMap<>(mapping.rules().watched());
+    others.remove(name);
+    return new PutValidator(mapping.with(mapping.rules().watching(others)), filters);
   }
 
   /** An index may have thousands of filters, and each document of a bulk other new fields. */

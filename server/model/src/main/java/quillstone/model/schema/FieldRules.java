@@ -22,6 +22,9 @@ import quillstone.model.wire.Tag;
  * @param defaultFields what a clause that names no field searches, or empty for all
  * @param similarities those that the settings define, by name
  * @param scoredBy the name of the similarity of each field that has its own
+ * @param watched the names that aliases are about to take, each with a number that tells this watch
+ *     from any other. A put with a value there ends the watch before it is written. Queries ignore
+ *     them, and so does a mapping's JSON.
  */
 public record FieldRules(
     Map<String, Dynamic> objects,
@@ -32,10 +35,12 @@ public record FieldRules(
     @Added(3) Map<String, String> aliases,
     @Added(4) List<String> defaultFields,
     @Added(5) Map<String, Similarity> similarities,
-    @Added(6) Map<String, String> scoredBy) {
+    @Added(6) Map<String, String> scoredBy,
+    @Added(7) Map<String, Long> watched) {
   /** Unknown fields are only stored. */
   public static final FieldRules NONE =
-      new FieldRules(Map.of(), "", false, null, List.of(), Map.of(), List.of(), Map.of(), Map.of());
+      new FieldRules(
+          Map.of(), "", false, null, List.of(), Map.of(), List.of(), Map.of(), Map.of(), Map.of());
 
   /** The parameters of BM25. */
   public record Similarity(float k1, float b) {}
@@ -63,6 +68,7 @@ public record FieldRules(
     defaultFields = List.copyOf(defaultFields);
     similarities = Collections.unmodifiableMap(new TreeMap<>(similarities));
     scoredBy = Collections.unmodifiableMap(new TreeMap<>(scoredBy));
+    watched = Collections.unmodifiableMap(new TreeMap<>(watched));
   }
 
   public FieldRules with(@Nullable LateFields other) {
@@ -75,7 +81,8 @@ public record FieldRules(
         aliases,
         defaultFields,
         similarities,
-        scoredBy);
+        scoredBy,
+        watched);
   }
 
   public FieldRules withAliases(Map<String, String> others) {
@@ -88,7 +95,22 @@ public record FieldRules(
         others,
         defaultFields,
         similarities,
-        scoredBy);
+        scoredBy,
+        watched);
+  }
+
+  public FieldRules watching(Map<String, Long> others) {
+    return new FieldRules(
+        objects,
+        options,
+        ignoresMalformed,
+        late,
+        hidden,
+        aliases,
+        defaultFields,
+        similarities,
+        scoredBy,
+        others);
   }
 
   /** Null if the field is scored as its index is. */

@@ -43,8 +43,14 @@ public record LateFields(
     return new LateFields(given.names, given.onceUnmapped, false, List.of()).storedIn(mapping);
   }
 
-  /** Whether a document may have a value at this path, which the mapping lacks. */
-  public static boolean mayBeStored(String path, Mapping mapping) {
+  /** The field aliases that the later mapping adds where a document may have a value. */
+  public static List<String> doubtfulAliases(Mapping before, Mapping after) {
+    return after.rules().aliases().keySet().stream()
+        .filter(name -> !before.rules().aliases().containsKey(name) && mayBeStored(name, before))
+        .toList();
+  }
+
+  private static boolean mayBeStored(String path, Mapping mapping) {
     LateFields late = of(mapping);
     return late.inherited
         || late.wasUnmapped(path)

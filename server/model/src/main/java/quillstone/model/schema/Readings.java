@@ -73,6 +73,7 @@ public final class Readings {
     FieldRules rules = mapping.rules();
     return !rules.hidden().isEmpty()
         || !rules.aliases().isEmpty()
+        || !rules.watched().isEmpty()
         || !rules.defaultFields().isEmpty()
         || !rules.similarities().isEmpty()
         || mapping.fields().stream()

@@ -79,6 +79,21 @@ public final class SourceFilter {
     }
   }
 
+  /** Whether a source has any value but null at or under this path. */
+  public static boolean hasValueAt(String path, byte[] source) {
+    byte[] part = new SourceFilter(List.of(path), List.of()).apply(source);
+    try (JsonParser json = Json.VALIDATED.createParser(part)) {
+      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+        if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private boolean keepsAll() {
     return includes.isEmpty() && excludes.isEmpty();
   }

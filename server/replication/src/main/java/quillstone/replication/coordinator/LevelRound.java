@@ -41,6 +41,7 @@ final class LevelRound {
   private final Set<Levelling.Source> sources = new LinkedHashSet<>();
   private final Loop.Timer timer;
   private ShardSet left;
+  private boolean anyUnheard;
 
   LevelRound(Quorums quorums, ShardSet shards, long timeoutNanos) {
     this.quorums = quorums;
@@ -64,7 +65,8 @@ final class LevelRound {
 
   private void end() {
     timer.cancel();
-    result.complete(new Levelling(List.copyOf(sources), left.isEmpty()));
+    result.complete(
+        new Levelling(List.copyOf(sources), left.isEmpty(), left.isEmpty() && !anyUnheard));
   }
 
   /** The work on one group. */
@@ -102,6 +104,7 @@ final class LevelRound {
 
     private void setGoal() {
       if (goal.equals(Cursors.NONE)) {
+        anyUnheard |= answered.size() < members.size();
         answered.forEach(
             (node, moment) -> {
               goal = goal.raised(node, scope.shards(), moment.logEnd());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.model.document.Action;
@@ -18,7 +19,10 @@ import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteIds;
 import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
+import quillstone.model.schema.FieldRules;
+import quillstone.model.schema.SourceFilter;
 import quillstone.replication.message.Request.Intent;
 
 /** A read or a write of one id, and the rules that decide its outcome. */
@@ -446,11 +450,26 @@ final class Operation {
       finish(new Refused(Reason.INDEX_CHANGED, "the index has just changed: send it again"));
     } else if (exposed && catalog.ownerOf(key.shard()) == null) {
       finish(new Outcome.Unknown("the index was deleted meanwhile"));
+    } else if (exposed && storesNewAliasName(catalog)) {
+      finish(new Outcome.Unknown("one of its fields is becoming a field alias"));
     } else if (exposed) {
       for (Copy edge : catalog.copies().from(documentCall.collection().id())) {
         copiedInView = Math.max(copiedInView, edge.revision());
       }
     }
+  }
+
+  /** If it were sent again, it could arrive after the documents were checked for that name. */
+  private boolean storesNewAliasName(CollectionCatalog catalog) {
+    CollectionEntry checked = documentCall.collection();
+    Write write = last.write;
+    if (write == null || write.action() != Action.PUT || catalog.isCurrent(checked)) {
+      return false;
+    }
+    FieldRules now = requireNonNull(catalog.ownerOf(key.shard())).spec().mapping().rules();
+    return Stream.concat(now.watched().keySet().stream(), now.aliases().keySet().stream())
+        .filter(name -> !checked.spec().mapping().rules().aliases().containsKey(name))
+        .anyMatch(name -> SourceFilter.hasValueAt(name, write.body()));
   }
 
   /**
