@@ -20,10 +20,7 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--from", description = "The first seed.")
   private long from;
 
-  @Option(
-      names = "--scale",
-      description =
-          "The kind of each seed: SMALL, WIDE, ERASURE, COLLECTIONS, RESTORE, OVERRIDE or CONDITIONS.")
+  @Option(names = "--scale", description = "The kind of each seed: ${COMPLETION-CANDIDATES}.")
   private Scale scale = Scale.SMALL;
 
   @Option(names = "--threads", description = "How many seeds run at once.")

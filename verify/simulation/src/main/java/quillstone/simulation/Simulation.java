@@ -31,6 +31,7 @@ public final class Simulation {
 
   private final Scale scale;
   private final long beatNanos;
+  private final boolean upgrading;
   private final World world;
   private final Dice dice;
 
@@ -38,7 +39,14 @@ public final class Simulation {
     world = new World(seed);
     dice = new Dice(world.random());
     beatNanos = scale == Scale.BEAT ? LONGEST_BEAT_NANOS >> dice.below(4) : 0;
-    this.scale = scale == Scale.BEAT ? drawScale() : scale;
+    upgrading = scale == Scale.UPGRADE;
+    this.scale =
+        switch (scale) {
+          case BEAT -> drawScale();
+          case UPGRADE ->
+              dice.oneOf(Scale.SMALL, Scale.CONDITIONS, Scale.CONDITIONS, Scale.ERASURE);
+          default -> scale;
+        };
   }
 
   private Scale drawScale() {
@@ -60,7 +68,8 @@ public final class Simulation {
   public void run() {
     Weather weather = scale == Scale.OVERRIDE ? Weather.DISASTER : drawWeather();
     Shape small = Shape.random(dice, weather == Weather.ONE_BAD_NODE);
-    Shape shape = (scale == Scale.WIDE ? small.widened(dice) : small).withBeat(beatNanos);
+    Shape latest = (scale == Scale.WIDE ? small.widened(dice) : small).withBeat(beatNanos);
+    Shape shape = upgrading ? latest.upgrading() : latest;
     world.trace(shape::toString);
     world.fabric().setThroughCodecs(dice.oneIn(10));
     var cluster = new SimCluster(world, shape, scale == Scale.RESTORE);
@@ -83,6 +92,10 @@ public final class Simulation {
         || scale == Scale.COLLECTIONS
         || !dice.oneIn(20)) {
       convalescence.awaitRest();
+    }
+
+    if (upgrading && dice.oneIn(2)) {
+      cluster.upgradeAtRestart();
     }
 
     nemesis.begin();

@@ -34,8 +34,8 @@ import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
 
 class BallotRulesTest {
-  private final Script script = new Script();
-  private final Fabric fabric = script.fabric;
+  private Script script = new Script();
+  private Fabric fabric = script.fabric;
 
   @Test
   void ofManyRivalsExactlyOneWinsAndTheOthersAreToldSo() {
@@ -214,8 +214,10 @@ class BallotRulesTest {
     assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Written.class);
   }
 
-  @Test
-  void aNewMemberDoesNotConfirmAWriteWhoseRivalItsPredecessorPromised() {
+  @ParameterizedTest(name = "upgrading: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNewMemberDoesNotConfirmAWriteWhoseRivalItsPredecessorPromised(boolean upgrading) {
+    startAgain(upgrading);
     Write slow = script.put(7);
     Fabric.Rule lost = fabric.drop(carrying(slow));
     var answer = script.client(X).write(List.of(slow), 10 * SECONDS);
@@ -264,8 +266,10 @@ class BallotRulesTest {
     assertStands(script.put().onCondition(unchanged));
   }
 
-  @Test
-  void norDoesADeleteReplaceAnUpdateOrAPutACreation() {
+  @ParameterizedTest(name = "upgrading: {0}")
+  @ValueSource(booleans = {false, true})
+  void norDoesADeleteReplaceAnUpdateOrAPutACreation(boolean upgrading) {
+    startAgain(upgrading);
     script.strandOn(A, script.put());
     script.crash(A);
     assertStands(script.put().onCondition(new Condition.Absent()));
@@ -576,5 +580,10 @@ class BallotRulesTest {
         .hasSize(7)
         .allMatch(
             o -> o instanceof Outcome.Refused no && no.reason() == Outcome.Reason.VERSION_CONFLICT);
+  }
+
+  private void startAgain(boolean upgrading) {
+    script = new Script(upgrading);
+    fabric = script.fabric;
   }
 }

@@ -29,7 +29,7 @@ import quillstone.testkit.world.Drive;
 
 /** Why each rule about epochs is there. The operator trusts A, which has missed a write. */
 class OverrideRulesTest {
-  private final Script script = new Script();
+  private Script script = new Script();
 
   @Test
   void aDeleteStaysThoughAHigherVersionComesBack() {
@@ -294,8 +294,10 @@ class OverrideRulesTest {
     assertThat(script.get().action()).isEqualTo(Action.DELETE);
   }
 
-  @Test
-  void ifTheClockHasGoneBackTheNodesMemoryDoesThat() {
+  @ParameterizedTest(name = "upgrading: {0}")
+  @ValueSource(booleans = {false, true})
+  void ifTheClockHasGoneBackTheNodesMemoryDoesThat(boolean upgrading) {
+    script = new Script(upgrading);
     int copy = script.cluster.register().length();
     acceptLoss(copy);
     script.acknowledge(script.put(5));

@@ -63,7 +63,12 @@ final class Script {
   private int serial;
 
   Script() {
-    this(Shape.withDefaults(5, 1));
+    this(/* upgrading= */ false);
+  }
+
+  /** While K is of the release before, the rules that newer ones back up must hold alone. */
+  Script(boolean upgrading) {
+    this(upgrading ? Shape.withDefaults(5, 1).upgrading() : Shape.withDefaults(5, 1));
   }
 
   Script(Shape shape) {

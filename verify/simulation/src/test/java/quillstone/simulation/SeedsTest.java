@@ -19,7 +19,8 @@ class SeedsTest {
     "COLLECTIONS, 100",
     "OVERRIDE, 500",
     "CONDITIONS, 1000",
-    "BEAT, 500"
+    "BEAT, 500",
+    "UPGRADE, 300"
   })
   void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
     requireEveryPromise(scale, 0, seeds);
@@ -76,7 +77,8 @@ class SeedsTest {
     "COLLECTIONS, 5",
     "OVERRIDE, 20",
     "CONDITIONS, 10",
-    "BEAT, 10"
+    "BEAT, 10",
+    "UPGRADE, 10"
   })
   void theSeedsOfTheOtherScalesReplayToo(Scale scale, int seeds) {
     for (long seed = 0; seed < seeds; seed++) {

@@ -14,6 +14,8 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
@@ -26,8 +28,8 @@ import quillstone.testkit.world.Fabric;
 
 /** The rules of writing and reading that are easy to miss, each in the story that needs it. */
 class WriteRulesTest {
-  private final Script script = new Script();
-  private final Fabric fabric = script.fabric;
+  private Script script = new Script();
+  private Fabric fabric = script.fabric;
 
   @Test
   void aTakedownThatCausedA410IsNotLostWithItsOnlyReplica() {
@@ -185,8 +187,10 @@ class WriteRulesTest {
     assertThat(script.get().body()).isEqualTo(last.body());
   }
 
-  @Test
-  void andThoughOnlyOneReplicaKnewTheClockThatItsStampPassed() {
+  @ParameterizedTest(name = "upgrading: {0}")
+  @ValueSource(booleans = {false, true})
+  void andThoughOnlyOneReplicaKnewTheClockThatItsStampPassed(boolean upgrading) {
+    startAgain(upgrading);
     List.of(script.put(), script.put(), script.put()).forEach(script::acknowledge);
     Fabric.Rule onlyC = fabric.drop(sentBy(X).and(to(A, B)));
     for (int i = 0; i < 5; i++) {
@@ -222,5 +226,10 @@ class WriteRulesTest {
 
   private Reason refusalOf(Write write) {
     return ((Outcome.Refused) script.send(write)).reason();
+  }
+
+  private void startAgain(boolean upgrading) {
+    script = new Script(upgrading);
+    fabric = script.fabric;
   }
 }

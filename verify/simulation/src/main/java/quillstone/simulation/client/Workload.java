@@ -68,7 +68,7 @@ public final class Workload {
     int count =
         switch (scale) {
           case WIDE -> WIDE_IDS;
-          case SMALL, RESTORE, BEAT -> dice.oneOf(1, 2, 4, 8, 12);
+          case SMALL, RESTORE, BEAT, UPGRADE -> dice.oneOf(1, 2, 4, 8, 12);
           case ERASURE, COLLECTIONS -> dice.oneOf(4, 8, 12);
           case OVERRIDE -> dice.oneOf(2, 4, 12);
           case CONDITIONS -> dice.oneOf(1, 1, 2, 4);
@@ -80,7 +80,10 @@ public final class Workload {
             ? dice.oneOf(0, 1)
             : (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
-    routed = (scale == Scale.SMALL || scale == Scale.CONDITIONS) && dice.oneIn(4);
+    routed =
+        (scale == Scale.SMALL || scale == Scale.CONDITIONS)
+            && !cluster.shape().isUpgrading()
+            && dice.oneIn(4);
   }
 
   public List<String> ids() {

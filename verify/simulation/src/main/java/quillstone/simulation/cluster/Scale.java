@@ -22,5 +22,7 @@ public enum Scale {
   CONDITIONS,
 
   /** One of the others, whose coordinators take their requests on a beat. */
-  BEAT
+  BEAT,
+  /** Small, while a node of the release before holds the feature version back. */
+  UPGRADE
 }

@@ -6,6 +6,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.control.ControlSettings;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -29,6 +30,8 @@ public record Shape(
 
   /** The fewest data nodes over which a search guesses its floor. */
   private static final int WIDE_NODES = 60;
+
+  private static final int RELEASED_VERSION = 7;
 
   /** Data nodes a, b, c and so on, coordinators x and y, and controller k. Three are founders. */
   public static Shape withDefaults(int dataNodes, int shards) {
@@ -101,6 +104,22 @@ public record Shape(
         replication,
         control,
         scatter.withBeat(FixedBeat.of(periodNanos)));
+  }
+
+  /**
+   * The first controller claims to be of release 0.5, so that all nodes do without what is newer.
+   */
+  public Shape upgrading() {
+    var all = new ArrayList<>(members);
+    Member old = all.getFirst();
+    all.set(
+        0,
+        new Member(old.id(), old.rack(), old.roles(), old.address(), old.http(), RELEASED_VERSION));
+    return new Shape(all, founders, shards, replication, control, scatter);
+  }
+
+  public boolean isUpgrading() {
+    return members.getFirst().featureVersion() < FeatureVersion.LATEST;
   }
 
   /** Makes every data node a relay too, with cells of this many leaves. */

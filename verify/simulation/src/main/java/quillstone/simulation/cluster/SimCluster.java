@@ -52,6 +52,7 @@ public final class SimCluster {
   private Consumer<Change> onStoredElsewhere = _ -> {};
   private Function<Loop, StandbyLinks> links = _ -> new NoSecondSite();
   private boolean audited;
+  private boolean startsUpgraded;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
 
   /** Starts the controllers, the coordinators and the founding data nodes. */
@@ -63,7 +64,7 @@ public final class SimCluster {
     this.restoring = restoring;
     this.world = world;
     this.shape = shape;
-    this.oracle = new Oracle(shape.shards());
+    this.oracle = new Oracle(shape.shards(), /* countsExistence= */ !shape.isUpgrading());
     this.register =
         new Register(world, shape.withRole(Role.CONTROLLER).size(), this::canVote, this::committed);
     world.fabric().watch(this::sent);
@@ -136,11 +137,17 @@ public final class SimCluster {
     return links.apply(loop);
   }
 
+  /** A node of the release before is of this one from its next start. */
+  public void upgradeAtRestart() {
+    startsUpgraded = true;
+  }
+
   /** Starts the node on whatever its drive holds, unless it is up. */
   public void start(NodeId id) {
     for (Member member : shape.members()) {
       if (member.id().equals(id) && !destroyed.contains(id) && !world.machine(id).isUp()) {
-        nodes.put(id, new SimNode(this, member));
+        var latest = new Member(id, member.rack(), member.roles(), member.address(), member.http());
+        nodes.put(id, new SimNode(this, startsUpgraded ? latest : member));
       }
     }
   }

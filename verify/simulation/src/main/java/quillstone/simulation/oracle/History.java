@@ -33,6 +33,7 @@ final class History {
   private static final Version TAKEN_DOWN = new Version(true, 0, new Stamp(0, 0, 0));
 
   private final Key key;
+  private final boolean countsExistence;
   private final List<Attempt> attempts = new ArrayList<>();
   private final NavigableMap<Version, Change> versions = new TreeMap<>();
   private final Succession succession = new Succession(versions);
@@ -40,7 +41,8 @@ final class History {
   private long overriddenAt;
   private boolean awaitingCopies;
 
-  History(Key key) {
+  History(Key key, boolean countsExistence) {
+    this.countsExistence = countsExistence;
     this.key = key;
     versions.put(Version.NONE, Change.absent(key));
   }
@@ -136,7 +138,7 @@ final class History {
 
   /** A write may be acknowledged and then lose to a takedown, or to an override. */
   private boolean isCounted() {
-    return overriddenAt == 0 && !versions.lastKey().takenDown();
+    return countsExistence && overriddenAt == 0 && !versions.lastKey().takenDown();
   }
 
   /** The floor cannot tell, since an old write gets a higher version when it is stored again. */

@@ -24,6 +24,7 @@ import quillstone.model.search.Search;
  */
 public final class Oracle {
   private final int shardCount;
+  private final boolean countsExistence;
   private final Map<String, History> histories = new LinkedHashMap<>();
   private ShardSet awaitingCopies = ShardSet.EMPTY;
   private long moment;
@@ -72,7 +73,9 @@ public final class Oracle {
     }
   }
 
-  public Oracle(int shardCount) {
+  /** "Created" and "deleted" are exact only once an upgrade is over. */
+  public Oracle(int shardCount, boolean countsExistence) {
+    this.countsExistence = countsExistence;
     this.shardCount = shardCount;
   }
 
@@ -165,7 +168,7 @@ public final class Oracle {
   }
 
   private History newHistory(String id) {
-    var history = new History(Key.of(id, shardCount));
+    var history = new History(Key.of(id, shardCount), countsExistence);
     history.setAwaitingCopies(awaitingCopies.contains(history.key().shard()));
     return history;
   }

@@ -19,7 +19,7 @@ import quillstone.model.document.Write;
 class ReplacedWritesTest {
   private static final Key KEY = new Key(0, "filing");
 
-  private final History history = new History(KEY);
+  private final History history = new History(KEY, /* countsExistence= */ true);
   private final Change put = changeAt(1, "{\"n\":1}");
   private final Change delete = changeAt(2, "");
   private final Change storedAgain =

@@ -18,7 +18,7 @@ import quillstone.model.document.Write;
 class TiedWritesTest {
   private static final Key KEY = new Key(0, "filing");
 
-  private final History history = new History(KEY);
+  private final History history = new History(KEY, /* countsExistence= */ true);
   private final Change lower = put(1);
   private final Change higher = put(2);
   private final Change conditional =
