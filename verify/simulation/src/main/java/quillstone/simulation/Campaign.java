@@ -55,6 +55,11 @@ public final class Campaign {
         seeds.sum(), steps.sum(), simulatedNanos.sum(), List.copyOf(failures.values()));
   }
 
+  /** Any thread may ask. */
+  String progress() {
+    return "%d seeds so far, %d failed".formatted(seeds.sum(), failures.size());
+  }
+
   private void work() {
     for (long seed;
         failures.size() < maxFailures && (seed = nextSeed.getAndIncrement()) < endSeed; ) {

@@ -1,6 +1,8 @@
 package quillstone.simulation;
 
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -43,7 +45,12 @@ public final class Main implements Callable<Integer> {
       return 0;
     }
     long began = System.nanoTime();
-    Campaign.Result result = new Campaign(scale, from, seeds, failures).run(threads);
+    var campaign = new Campaign(scale, from, seeds, failures);
+    Campaign.Result result;
+    try (var timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ = timer.scheduleAtFixedRate(() -> System.err.println(campaign.progress()), 1, 1, TimeUnit.MINUTES);
+      result = campaign.run(threads);
+    }
     for (Campaign.Failure failure : result.failures()) {
       System.out.println("seed " + failure.seed() + " " + Trace.shorten(failure.summary()));
     }

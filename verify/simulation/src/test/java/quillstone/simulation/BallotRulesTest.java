@@ -214,17 +214,19 @@ class BallotRulesTest {
     assertThat(script.world.await(answer).getFirst()).isInstanceOf(Outcome.Written.class);
   }
 
-  @ParameterizedTest(name = "upgrading: {0}")
+  /** Of two creations the predecessor knows by their claims on existence too. */
+  @ParameterizedTest(name = "creations: {0}")
   @ValueSource(booleans = {false, true})
-  void aNewMemberDoesNotConfirmAWriteWhoseRivalItsPredecessorPromised(boolean upgrading) {
-    startAgain(upgrading);
-    Write slow = script.put(7);
+  void aNewMemberDoesNotConfirmAWriteWhoseRivalItsPredecessorPromised(boolean creations) {
+    Condition unchanged = creations ? null : putAndRead();
+    Supplier<Write> rival = () -> creations ? script.put(7) : script.put().onCondition(unchanged);
+    Write slow = rival.get();
     Fabric.Rule lost = fabric.drop(carrying(slow));
     var answer = script.client(X).write(List.of(slow), 10 * SECONDS);
     script.await(() -> lost.count() > 0);
     Fabric.Rule unasked = fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)));
     fabric.drop(sentBy(Y).and(to(C)));
-    assertThat(script.world.await(script.begin(Y, script.put(7))))
+    assertThat(script.world.await(script.begin(Y, rival.get())))
         .isInstanceOf(Outcome.Written.class);
     move(B, D);
 
