@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
 import quillstone.checker.fault.Fault;
 import quillstone.checker.fault.LocalCluster;
 import quillstone.checker.fault.Nemesis;
+import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Phase;
 import quillstone.checker.history.HistoryFile;
 import quillstone.checker.judge.Judge;
@@ -52,6 +54,8 @@ public final class Checker {
           @Nullable List<Fault> faults,
       @Option(names = "--each-fault", description = "Go on past --seconds until each has run.")
           boolean eachFault,
+      @Option(names = "--busy-cores", description = "Skip PLANNED_WORK, which judges real time.")
+          boolean busyCores,
       @Option(names = "--launcher", defaultValue = "${sys:quillstone.launcher}") Path launcher)
       throws IOException, InterruptedException {
     Path dir = trial.createDir();
@@ -59,7 +63,12 @@ public final class Checker {
       cluster.up(nodes, shards, heap, LocalCluster.relayOptions(relays));
       Trial.Harm harm =
           (workload, history) ->
-              new Nemesis(cluster, workload, history, System.out::println, trial.seed)
+              new Nemesis(
+                      cluster,
+                      workload,
+                      busyCores ? unplanned(history) : history,
+                      System.out::println,
+                      trial.seed)
                   .run(
                       faults == null ? List.of(Fault.values()) : faults,
                       Duration.ofSeconds(trial.seconds),
@@ -68,6 +77,10 @@ public final class Checker {
           new Trial.Subject("archive", cluster::coordinators, cluster::folders, cluster::logs);
       return trial.run(dir, subject, harm) ? 0 : BROKEN;
     }
+  }
+
+  private static Consumer<Event> unplanned(Consumer<Event> history) {
+    return event -> history.accept(event instanceof Phase phase ? phase.unplanned() : event);
   }
 
   @Command(description = "Loads a running cluster, which something else harms and then heals.")

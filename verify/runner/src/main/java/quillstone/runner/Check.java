@@ -13,6 +13,11 @@ record Check(String name, boolean needsPackagedProgram, String script) {
       "QUILLSTONE_CHECKER_BUILT=yes QUILLSTONE_LIB=$PWD/clients/cli/target/lib bin/check-promises"
           + " local --dir \"$TMPDIR/run\" --rate 300 --keys 4096 --nodes 4 --heap 512m ";
 
+  private static final String CHANGES =
+      CHECKER
+          + "--each-fault --seconds 1 --shards 12"
+          + " --faults rack_away,rollout_onto_empty_disks,change_controllers,spare_takes_over ";
+
   static final List<Check> ALL =
       List.of(
           new Check("lint", false, "bin/lint"),
@@ -35,11 +40,10 @@ record Check(String name, boolean needsPackagedProgram, String script) {
               "promises-with-delays",
               16850,
               "hang_ups,old_commands,cut_from_controllers,pause_rack,surge,costly_searches"),
+          new Check("promises-with-changes", true, CHANGES + "--port 16950"),
+          // That one has idle cores for its deadlines, so the other promises meet busy ones here.
           new Check(
-              "promises-with-changes",
-              true,
-              CHECKER
-                  + "--each-fault --seconds 1 --shards 12 --port 16950 --faults rack_away,rollout_onto_empty_disks,change_controllers,spare_takes_over"));
+              "promises-with-changes-on-busy-cores", true, CHANGES + "--port 16650 --busy-cores"));
 
   /** A run that meets each of these faults while indices are created, joined and swapped. */
   private static Check amongIndices(String name, int port, String faults) {

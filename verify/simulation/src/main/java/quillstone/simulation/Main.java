@@ -48,7 +48,9 @@ public final class Main implements Callable<Integer> {
     var campaign = new Campaign(scale, from, seeds, failures);
     Campaign.Result result;
     try (var timer = Executors.newSingleThreadScheduledExecutor()) {
-      var _ = timer.scheduleAtFixedRate(() -> System.err.println(campaign.progress()), 1, 1, TimeUnit.MINUTES);
+      var _ =
+          timer.scheduleAtFixedRate(
+              () -> System.err.println(campaign.progress()), 1, 1, TimeUnit.MINUTES);
       result = campaign.run(threads);
     }
     for (Campaign.Failure failure : result.failures()) {

@@ -93,6 +93,10 @@ public sealed interface Event {
     public static Phase of(String name) {
       return new Phase(name, System.currentTimeMillis(), List.of(), List.of());
     }
+
+    public Phase unplanned() {
+      return new Phase(name, epochMillis, struck, withoutMajority);
+    }
   }
 
   /** An answer that the manual does not allow, or a document that no client wrote. */
