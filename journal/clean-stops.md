@@ -22,4 +22,4 @@ Writing it showed that a closing leader goes on counting its own flush toward a 
 
 On real processes under a recording load, with one controller and one data node killed, eight clean stops onto empty, old and whole disks each ended with writes going on, 3 to 8 s after the start. No answer was wrong.
 
-The checker's `promises-with-changes` fails for any write that misses its 2 s during a hand-over, which starved cores alone have caused. So it runs last on cores of its own, like the other tests of real deadlines. Its limits, load and seed are as before. On eight cores it took 276 s, and none of the planned work cost a write or an answer.
+The checker's `promises-with-changes` fails for any write that misses its 2 s during a hand-over, which starved cores alone have caused. So it runs last on cores of its own, like the other tests of real deadlines. Its limits, load and seed are as before. On eight cores it took 276 s, and none of the planned work cost a write or an answer. [A second run](cheaper-checks.md#a-second-pass) holds the same work to the other promises on busy cores.
