@@ -5,6 +5,7 @@ import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
 import static quillstone.simulation.Script.C;
 import static quillstone.simulation.Script.ID;
+import static quillstone.simulation.Script.K;
 import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
 import static quillstone.simulation.Script.any;
@@ -142,6 +143,97 @@ class OvertakenWritesTest {
         .map(each -> ((Outcome.Written) each).wasLive())
         .containsExactly(true, false, true);
     assertThat(s.get().body()).isEqualTo(numbered.body());
+  }
+
+  /** C was never marked, so B recovers from it, and the two serve without the first put. */
+  @Test
+  void aPutThatIsLostBeforeItIsSettledDoesNotKeepItsCreation() {
+    s.world.runFor(SECONDS);
+    s.fabric.drop(any(Request.Fetch.class));
+    Fabric.Rule notC = s.fabric.drop(sentBy(X).and(to(C)));
+    Fabric.Rule noMark = s.fabric.drop(sentBy(X).and(to(K)));
+    Write lost = s.put();
+    var first = begin(X, lost);
+    s.world.runFor(100 * MILLIS);
+    Fabric.Rule notAgain = s.fabric.drop(carrying(lost));
+    s.crash(A);
+    s.restartEmpty(B);
+    s.await(() -> s.serves(B));
+    Outcome second = s.world.await(begin(Y, s.put()));
+
+    List.of(notC, noMark, notAgain).forEach(Fabric.Rule::lift);
+
+    assertThat(List.of(s.world.await(first), second))
+        .map(each -> ((Outcome.Written) each).wasLive())
+        .containsExactly(true, false);
+  }
+
+  /** It comes last by its number. With {@code apart}, no replica knows of both the others. */
+  @ParameterizedTest(name = "apart: {0}")
+  @ValueSource(booleans = {false, true})
+  void aVersionedPutDoesNotSayUpdatedOnceItsRivalsDocumentIsDeleted(boolean apart) {
+    s.world.runFor(SECONDS);
+    Write numbered = s.put(5);
+    Fabric.Rule held = s.fabric.hold(carrying(numbered));
+    var versioned = begin(X, numbered);
+    s.await(() -> held.count() > 0);
+    Fabric.Rule notC = s.fabric.drop(sentBy(Y).and(to(C)).and(_ -> apart));
+    s.world.await(begin(Y, s.put()));
+    notC.lift();
+    s.fabric.drop(sentBy(Y).and(to(A)).and(_ -> apart));
+    s.world.await(begin(Y, s.delete()));
+    s.fabric.drop(sentBy(X).and(to(B)));
+
+    held.lift();
+
+    assertThat(s.world.await(versioned))
+        .matches(put -> !(put instanceof Outcome.Written written && written.wasLive()));
+    assertThat(s.get().body()).isEqualTo(numbered.body());
+  }
+
+  /** A and B have kept it, though they have since seen too many writes to recall its claim. */
+  @Test
+  void aCreationKeepsItsCreditThoughTheThirdReplicaRestartsBeforeItIsSettled() {
+    s.world.runFor(SECONDS);
+    Fabric.Rule notC = s.fabric.drop(sentBy(X).and(to(C)));
+    Fabric.Rule noMark = s.fabric.drop(sentBy(X).and(to(K)));
+    var first = begin(X, s.put());
+    s.world.runFor(100 * MILLIS);
+    for (int i = 0; i < 40; i++) {
+      s.world.await(begin(Y, s.put()));
+    }
+    s.restart(C);
+
+    List.of(notC, noMark).forEach(Fabric.Rule::lift);
+
+    assertThat(s.world.await(first))
+        .matches(put -> put instanceof Outcome.Written written && !written.wasLive());
+  }
+
+  /**
+   * The second put follows its first, which only C has, and so changes nothing that it knows of.
+   */
+  @ParameterizedTest(name = "in a view of {0} s")
+  @ValueSource(ints = {1, 10})
+  void aPutIsNotAcknowledgedOnceOneOfAnotherRoutingHasOvertakenIt(int seconds) {
+    s.acknowledge(new Write(Action.PUT, "other", 0, Filing.source(++serial, 1)));
+    s.world.runFor(seconds * SECONDS);
+    s.fabric.drop(any(Request.Fetch.class));
+    Write first = s.put().withRouting("b");
+    Fabric.Rule stranded = s.fabric.hold(carrying(first).and(to(A, B)));
+    var _ = begin(X, first);
+    s.await(() -> stranded.count() > 0);
+    Write second = s.put().withRouting("b");
+    Fabric.Rule held = s.fabric.hold(carrying(second).and(to(A, B)));
+    var answer = begin(X, second);
+    s.await(() -> held.count() > 0);
+    s.fabric.drop(sentBy(Y).and(to(C)));
+    assertThat(s.world.await(begin(Y, s.put().withRouting("a"))))
+        .isInstanceOf(Outcome.Written.class);
+
+    held.lift();
+
+    assertThat(s.world.await(answer)).isNotInstanceOf(Outcome.Written.class);
   }
 
   private void slowDown(boolean paused) {

@@ -8,7 +8,10 @@ import static quillstone.replication.message.Request.ExistenceClaim.LONGEST_PAUS
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
@@ -74,6 +77,9 @@ final class Claimant {
 
   /** How many of its versions have been stored, not counting those that were void. */
   private int versions;
+
+  /** The replicas that have stored its latest version, and named no rival. */
+  private final List<NodeId> witnesses = new ArrayList<>();
 
   private Credit credit = Credit.UNCONFIRMED;
 
@@ -172,13 +178,19 @@ final class Claimant {
   /** Notes that it is about to be stored as what follows that head. */
   void follow(Head read) {
     versions++;
+    witnesses.clear();
     changes = !leaves.equals(Occupant.of(read));
     credit = heedsRivals(read) ? Credit.UNCONFIRMED : Credit.EARNED;
   }
 
-  /** Any other write counts as made just before one that overtakes it. */
+  /**
+   * Any other write counts as made just before one that overtakes it. A routed put cannot, since it
+   * would have kept out a put of another routing.
+   */
   private boolean heedsRivals(Head read) {
-    return operation.outranksLater(read) || !leaves.equals(Occupant.of(read));
+    return operation.outranksLater(read)
+        || leaves.routing() != null
+        || !leaves.equals(Occupant.of(read));
   }
 
   void noteSent() {
@@ -196,14 +208,27 @@ final class Claimant {
    * Takes what a majority, or all three, said on storing the write. Once two that remember every
    * claim since its own have named no rival, every later write has read it.
    *
-   * @param witnesses how many of them do both
+   * <p>That holds only if they keep it. Until it is settled, one that loses its disk can recover
+   * without it, from the third. So the word of an ended view counts once the same replica, with its
+   * memory unbroken, has helped to settle it. That replica may by then have dropped the claims.
+   *
+   * @param remembering those that have stored it, and have served since its claim
    */
-  void stored(int witnesses, List<Overtaken> reports) {
+  void stored(Set<NodeId> remembering, Map<NodeId, Overtaken> overtaken, boolean settled) {
     if (credit == Credit.EARNED) {
       return;
     }
-    if (witnesses >= MAJORITY) {
-      credit = Credit.EARNED;
+    int present = 0;
+    for (NodeId node : remembering) {
+      Overtaken report = overtaken.get(node);
+      if ((report == null || !report.hasRival()) && !witnesses.contains(node)) {
+        witnesses.add(node);
+      }
+      present += witnesses.contains(node) ? 1 : 0;
+    }
+    List<Overtaken> reports = List.copyOf(overtaken.values());
+    if (present >= MAJORITY) {
+      credit = settled ? Credit.EARNED : Credit.UNCONFIRMED;
     } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
       credit = Credit.UNCONFIRMED;
     } else {

@@ -286,7 +286,7 @@ final class StoreRound implements Exchanges.Listener {
   public void onViewEnded() {
     if (end()) {
       if (stored.size() >= MAJORITY) {
-        batch.items().forEach(this::tellClaimant);
+        batch.items().forEach(item -> tellClaimant(item, /* settled= */ false));
       }
       batch.items().forEach(quorums::store);
     }
@@ -319,7 +319,7 @@ final class StoreRound implements Exchanges.Listener {
   private void settled() {
     if (end()) {
       for (Item item : batch.items()) {
-        Claimant claimant = tellClaimant(item);
+        Claimant claimant = tellClaimant(item, /* settled= */ true);
         boolean confirmed = !lacksConfirmation(item);
         if (claimant != null && claimant.goesOn(item, reportsOn(item), batch.scope().view())) {
           item.operation.setLastResort(confirmed ? item.onSettled : null);
@@ -334,27 +334,23 @@ final class StoreRound implements Exchanges.Listener {
     }
   }
 
-  private @Nullable Claimant tellClaimant(Item item) {
+  private @Nullable Claimant tellClaimant(Item item, boolean settled) {
     Claimant claimant = item.own ? item.operation.claimant() : null;
     if (claimant != null) {
-      claimant.stored(witnessesOf(item.change.version().stamp()), reportsOn(item));
+      Stamp stamp = item.change.version().stamp();
+      claimant.stored(remembering(stamp), overtaken.getOrDefault(stamp, Map.of()), settled);
     }
     return claimant;
   }
 
   /** A replica forgets claims only between views, and then confirms no stamp from before. */
-  private int witnessesOf(Stamp stamp) {
-    Set<NodeId> forgetful =
-        stamp.view() == batch.scope().view()
-            ? Set.of()
-            : unconfirmedBy.getOrDefault(stamp, Set.of());
-    Map<NodeId, Reply.Overtaken> reports = overtaken.getOrDefault(stamp, Map.of());
-    int witnesses = 0;
-    for (NodeId node : stored.keySet()) {
-      Reply.Overtaken report = reports.get(node);
-      witnesses += forgetful.contains(node) || (report != null && report.hasRival()) ? 0 : 1;
+  private Set<NodeId> remembering(Stamp stamp) {
+    if (stamp.view() == batch.scope().view()) {
+      return stored.keySet();
     }
-    return witnesses;
+    var nodes = new HashSet<>(stored.keySet());
+    nodes.removeAll(unconfirmedBy.getOrDefault(stamp, Set.of()));
+    return nodes;
   }
 
   private List<Reply.Overtaken> reportsOn(Item item) {

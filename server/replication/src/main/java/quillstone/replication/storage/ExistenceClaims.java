@@ -158,17 +158,41 @@ public final class ExistenceClaims {
       return found != null && found.equals(leaves) && found.equals(other.leaves);
     }
 
+    /** Whether it would have been refused for its routing, had it read the other. */
+    private boolean isKeptOutBy(Entry other) {
+      return other.leaves != null
+          && other.leaves.routing() != null
+          && leaves != null
+          && leaves.live()
+          && !leaves.equals(other.leaves);
+    }
+
+    private boolean passedOver(Entry other, Version version) {
+      return overtookAt != null
+          && !released
+          && stamp.unique() != version.stamp().unique()
+          && stamp.compareTo(version.stamp()) >= 0
+          && (overtakesOwnView || stamp.view() > version.stamp().view())
+          && version.isAbove(overtookAt.version())
+          && !keepsWhatIsLeftBy(other);
+    }
+
+    /**
+     * Whether it has brought back what the other read. It is then no rival of one that ranks above
+     * it, but that one no longer follows a rival that made the same change.
+     */
+    boolean undidChangeOf(Entry other, Version version) {
+      return changes()
+          && other.changes()
+          && Objects.equals(leaves, other.found)
+          && passedOver(other, version);
+    }
+
     boolean overtook(Entry other, Version version) {
-      if (overtookAt == null
-          || released
-          || stamp.unique() == version.stamp().unique()
-          || stamp.compareTo(version.stamp()) < 0
-          || !(overtakesOwnView || stamp.view() > version.stamp().view())
-          || !version.isAbove(overtookAt.version())
-          || keepsWhatIsLeftBy(other)) {
+      if (overtookAt == null || !passedOver(other, version)) {
         return false;
       }
-      boolean unread = !other.claimed || other.changes();
+      boolean unread = !other.claimed || other.changes() || isKeptOutBy(other);
       Rank least = rank.after(overtookAt.version());
       if (leaves == null || !Rank.of(version).isAbove(least)) {
         return unread;
@@ -293,7 +317,7 @@ public final class ExistenceClaims {
         memoryOf(head.key()).isYoung(claim.stamp().view(), nowNanos) || claim.overtakes();
     boolean outranksLater =
         rank.mayComeAbove(new Rank(Math.max(group.versionedEpoch(), version.epoch()), 0));
-    if (!known && (changes || overtakes || outranksLater)) {
+    if (!known && (changes || overtakes || outranksLater || claim.leaves().routing() != null)) {
       var entry = new Entry(head.key(), claim.stamp(), rank, claim.leaves());
       entry.leasedUntilNanos = nowNanos + LEASE_NANOS;
       entry.overtookAt = overtakes ? head : null;
@@ -382,10 +406,11 @@ public final class ExistenceClaims {
       var overtaken = new ArrayList<Overtaken>();
       for (Accepted each : accepted) {
         List<Entry> rivals = stored(each.entry, each.version);
+        boolean undone = isUndone(each.entry, each.version);
         if (mayHaveForgottenRivalsOf(each.entry)) {
           overtaken.add(new Overtaken(each.entry.stamp, Overtaken.Rival.SENT, true, false));
-        } else if (each.entry.isUnseen() || !rivals.isEmpty()) {
-          overtaken.add(report(each.entry, rivals));
+        } else if (each.entry.isUnseen() || !rivals.isEmpty() || undone) {
+          overtaken.add(report(each.entry, rivals, undone));
         }
         if (each.entry.changes()) {
           turns.changed(each.entry.key, requireNonNull(each.entry.leaves), loop.nanos());
@@ -461,14 +486,23 @@ public final class ExistenceClaims {
     return rivals;
   }
 
-  private static Overtaken report(Entry own, List<Entry> rivals) {
+  private boolean isUndone(Entry own, Version version) {
+    for (Entry other : entriesOf(own.key)) {
+      if (other.undidChangeOf(own, version)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Overtaken report(Entry own, List<Entry> rivals, boolean undone) {
     Overtaken.Rival furthest =
         rivals.stream()
             .map(rival -> rival.arrived == null ? Overtaken.Rival.CLAIMED : Overtaken.Rival.SENT)
             .max(naturalOrder())
             .orElse(Overtaken.Rival.NONE);
     boolean displaced =
-        rivals.stream().anyMatch(rival -> !Objects.equals(rival.leaves, own.leaves));
+        undone || rivals.stream().anyMatch(rival -> !Objects.equals(rival.leaves, own.leaves));
     return new Overtaken(own.stamp, furthest, displaced, own.isUnseen());
   }
 
