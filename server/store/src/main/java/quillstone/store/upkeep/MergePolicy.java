@@ -25,10 +25,16 @@ record MergePolicy(
     long expiredBeforeMillis,
     long nowMillis) {
   /**
-   * While the node is only written. Such a merge takes some ten seconds, so the load's end never
-   * finds the thread busy for long, nor many flushes waiting.
+   * While the node is only written. So many flushes make about a million documents, which few loads
+   * need to merge again. See journal/load-speed.md.
    */
-  static final int LOADING_FAN_IN = 12;
+  static final int LOADING_FAN_IN = 30;
+
+  /**
+   * In its place in a store that is divided, where every search pays for the other copysets' part
+   * of a flush. Such a merge takes some ten seconds, so the load's end finds few flushes waiting.
+   */
+  private static final int DIVIDING_FAN_IN = 12;
 
   /** While it is searched too, when each segment costs every search. */
   static final int SEARCHED_FAN_IN = 4;
@@ -194,13 +200,14 @@ record MergePolicy(
   /** The smallest run of enough segments in which none outweighs the others by far. */
   private List<MaskedSource> peers(List<MaskedSource> bySize) {
     List<MaskedSource> open = bySize.stream().filter(masked -> !limit.isFull(masked)).toList();
-    for (int from = 0; from + fanIn <= open.size(); from++) {
+    int least = dividesALoad() ? DIVIDING_FAN_IN : fanIn;
+    for (int from = 0; from + least <= open.size(); from++) {
       long smaller = weight(open.get(from));
       int to = from + 1;
       while (to < open.size() && weight(open.get(to)) <= 2 * smaller && !endsRun(open, from, to)) {
         smaller += weight(open.get(to++));
       }
-      if (to - from >= fanIn) {
+      if (to - from >= least) {
         return limit.firstOf(open.subList(from, to));
       }
     }
@@ -216,8 +223,12 @@ record MergePolicy(
         weight(bySize.get(next))
             > Math.max(MergeLimit.SMALL_DOCUMENTS, 2 * weight(bySize.get(next - 1)));
     return fanIn == LOADING_FAN_IN
-        ? leap || next - from == fanIn
+        ? leap || (dividesALoad() && next - from == DIVIDING_FAN_IN)
         : leap && next - from >= Math.max(fanIn, SEARCHED_FAN_IN);
+  }
+
+  private boolean dividesALoad() {
+    return fanIn == LOADING_FAN_IN && !copysets.sets().isEmpty();
   }
 
   private static List<MaskedSource> wasteful(List<MaskedSource> bySize) {

@@ -180,6 +180,27 @@ class MergePolicyTest {
     assertThat(chosenAfter(1L << 40, ANY, ROOMY)).containsExactly(70_000, 70_000);
   }
 
+  @Test
+  void aLoadIsMergedInLongStepsUnlessTheyDivideIt() throws IOException, InterruptedException {
+    for (int flush = 1; flush <= 32; flush++) {
+      index.put(0, 30_000 + flush, 30_001 + flush, 0);
+      index.put(1, 40_000 + flush, 40_001 + flush, 0);
+      index.flush();
+      List<MaskedSource> flushes =
+          index.segments().stream().filter(each -> each.keptVersions() == 2).toList();
+
+      copysets = Copysets.UNDIVIDED;
+      assertThat(loading().choose(flushes, ROOMY)).hasSize(flush < 30 ? 0 : flush);
+      copysets = new Copysets(List.of(ShardSet.of(0), ShardSet.of(1)), 30_000);
+      assertThat(loading().choosePeers(flushes, ROOMY)).hasSize(flush < 12 ? 0 : 12);
+    }
+  }
+
+  private MergePolicy loading() {
+    var payoff = new MergePayoff(_ -> 0, crowdedOut, MergePayoff.USUAL_MARGIN);
+    return new MergePolicy(MergePolicy.LOADING_FAN_IN, ANY, payoff, copysets, 0, Long.MAX_VALUE);
+  }
+
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
     return sizesOf(policyAfter(searches, limit).choose(index.segments(), room));
   }
