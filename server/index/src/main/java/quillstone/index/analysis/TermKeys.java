@@ -2,7 +2,6 @@ package quillstone.index.analysis;
 
 import java.util.SplittableRandom;
 import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -12,6 +11,7 @@ import org.apache.lucene.util.StringHelper;
 final class TermKeys {
   private static final int MAX_SPELLED = 11;
   private static final int LENGTH_BITS = 4;
+  private static final int HASHED_TAIL = MAX_SPELLED + 1;
 
   /** They differ in each process, so that no client can prepare terms that collide. */
   private static final long HEAD_SEED = new SplittableRandom().nextLong();
@@ -20,22 +20,22 @@ final class TermKeys {
 
   private TermKeys() {}
 
-  static boolean isSpelled(BytesRef text) {
-    return text.length <= MAX_SPELLED;
+  static boolean isSpelled(int tail) {
+    return tail != HASHED_TAIL;
   }
 
-  static long head(BytesRef text) {
-    return isSpelled(text)
-        ? load(text.bytes, text.offset, Math.min(text.length, Long.BYTES))
-        : StringHelper.murmurhash3_x86_32(text, (int) HEAD_SEED);
+  static long head(byte[] bytes, int offset, int length) {
+    return length <= MAX_SPELLED
+        ? load(bytes, offset, Math.min(length, Long.BYTES))
+        : StringHelper.murmurhash3_x86_32(bytes, offset, length, (int) HEAD_SEED);
   }
 
-  static int tail(BytesRef text) {
-    if (!isSpelled(text)) {
-      return MAX_SPELLED + 1;
+  static int tail(byte[] bytes, int offset, int length) {
+    if (length > MAX_SPELLED) {
+      return HASHED_TAIL;
     }
-    long rest = load(text.bytes, text.offset + Long.BYTES, Math.max(0, text.length - Long.BYTES));
-    return (int) rest << LENGTH_BITS | text.length;
+    long rest = load(bytes, offset + Long.BYTES, Math.max(0, length - Long.BYTES));
+    return (int) rest << LENGTH_BITS | length;
   }
 
   static int hash(long head, int tail) {

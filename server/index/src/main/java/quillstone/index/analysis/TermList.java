@@ -1,5 +1,6 @@
 package quillstone.index.analysis;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -44,6 +45,10 @@ public final class TermList {
     int[] terms = IntStream.range(0, size).toArray();
     TermSorter.sort(terms, this);
     return terms;
+  }
+
+  boolean hasText(int term, byte[] text, int start, int length) {
+    return Arrays.equals(bytes, starts[term], starts[term + 1], text, start, start + length);
   }
 
   int append(BytesRef text) {

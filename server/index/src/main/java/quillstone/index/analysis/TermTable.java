@@ -49,21 +49,23 @@ public final class TermTable {
 
   /** The term's number, or a negative one if it is absent. */
   public int find(BytesRef text) {
-    long head = TermKeys.head(text);
-    int tail = TermKeys.tail(text);
-    return probe(text, TermKeys.hash(head, tail), head, tail);
+    long head = TermKeys.head(text.bytes, text.offset, text.length);
+    int tail = TermKeys.tail(text.bytes, text.offset, text.length);
+    return probe(text.bytes, text.offset, text.length, TermKeys.hash(head, tail), head, tail);
   }
 
   /** Asks for what {@link #find} will read. */
   public void prefetch(BytesRef text, Prefetcher prefetcher) {
-    prefetcher.add(slots, home(TermKeys.hash(TermKeys.head(text), TermKeys.tail(text)), slots));
+    long head = TermKeys.head(text.bytes, text.offset, text.length);
+    int tail = TermKeys.tail(text.bytes, text.offset, text.length);
+    prefetcher.add(slots, home(TermKeys.hash(head, tail), slots));
   }
 
   /** The term's number, which is the next one if the term is new. */
   private int add(BytesRef text) {
-    long head = TermKeys.head(text);
-    int tail = TermKeys.tail(text);
-    int found = probe(text, TermKeys.hash(head, tail), head, tail);
+    long head = TermKeys.head(text.bytes, text.offset, text.length);
+    int tail = TermKeys.tail(text.bytes, text.offset, text.length);
+    int found = probe(text.bytes, text.offset, text.length, TermKeys.hash(head, tail), head, tail);
     if (found >= 0) {
       return found;
     }
@@ -109,11 +111,12 @@ public final class TermTable {
 
   /** The slots are first loaded in a loop so short that the processor overlaps the cache misses. */
   private void findBatch(TokenList tokens, int from, int count, long[] keys, int[] numbers) {
-    var view = new BytesRef();
+    byte[] text = tokens.bytes;
     for (int i = 0; i < count; i++) {
-      tokens.textOf(from + i, view);
-      keys[2 * i] = TermKeys.head(view);
-      keys[2 * i + 1] = TermKeys.tail(view);
+      int start = tokens.startOf(from + i);
+      int length = tokens.lengthOf(from + i);
+      keys[2 * i] = TermKeys.head(text, start, length);
+      keys[2 * i + 1] = TermKeys.tail(text, start, length);
       numbers[from + i] = TermKeys.hash(keys[2 * i], (int) keys[2 * i + 1]);
     }
     long loaded = 0;
@@ -122,8 +125,10 @@ public final class TermTable {
     }
     Prefetcher.keep((int) loaded);
     for (int i = 0; i < count; i++) {
-      tokens.textOf(from + i, view);
-      numbers[from + i] = probe(view, numbers[from + i], keys[2 * i], (int) keys[2 * i + 1]);
+      int start = tokens.startOf(from + i);
+      int length = tokens.lengthOf(from + i);
+      numbers[from + i] =
+          probe(text, start, length, numbers[from + i], keys[2 * i], (int) keys[2 * i + 1]);
     }
   }
 
@@ -132,7 +137,7 @@ public final class TermTable {
   }
 
   /** The term's number, or minus one minus the index of the free slot where it would go. */
-  private int probe(BytesRef text, int hash, long head, int tail) {
+  private int probe(byte[] text, int start, int length, int hash, long head, int tail) {
     for (int at = home(hash, slots); ; at = (at + 2) & (slots.length - 1)) {
       long second = slots[at + 1];
       if (second == 0) {
@@ -142,7 +147,7 @@ public final class TermTable {
       if (slots[at] == head
           && tailOf(second) == tail
           && term < list.size()
-          && (TermKeys.isSpelled(text) || list.textOf(term, new BytesRef()).bytesEquals(text))) {
+          && (TermKeys.isSpelled(tail) || list.hasText(term, text, start, length))) {
         return term;
       }
     }

@@ -34,9 +34,17 @@ public final class TokenList implements AnalyzedDocument.Field {
   /** Points {@code view} at the token's bytes, and returns it. */
   public BytesRef textOf(int token, BytesRef view) {
     view.bytes = bytes;
-    view.offset = bounds[2 * token];
-    view.length = bounds[2 * token + 1] - view.offset;
+    view.offset = startOf(token);
+    view.length = lengthOf(token);
     return view;
+  }
+
+  int startOf(int token) {
+    return bounds[2 * token];
+  }
+
+  int lengthOf(int token) {
+    return bounds[2 * token + 1] - bounds[2 * token];
   }
 
   /**
@@ -108,7 +116,7 @@ public final class TokenList implements AnalyzedDocument.Field {
   /** Takes the tokens whose bounds were added, unless one of them is so long. */
   boolean acceptUpTo(int count, int refusedLength) {
     for (int token = size; token < count; token++) {
-      if (bounds[2 * token + 1] - bounds[2 * token] >= refusedLength) {
+      if (lengthOf(token) >= refusedLength) {
         return false;
       }
     }
