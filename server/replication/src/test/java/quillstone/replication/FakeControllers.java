@@ -48,10 +48,11 @@ final class FakeControllers implements Controllers {
   private long delayNanos = MILLIS;
   private long declarationNanos;
 
-  FakeControllers(World world, List<NodeId> members, ShardSet shards) {
+  FakeControllers(World world, List<Copyset> copysets) {
     this.world = world;
+    ShardSet shards = ShardSet.unionOf(copysets, Copyset::shards);
     this.collection = new CollectionSpec("archive", shards.size(), Mapping.DEFAULT);
-    this.ledger = ShardLedger.initial(List.of(new Copyset(members, shards)));
+    this.ledger = ShardLedger.initial(copysets);
   }
 
   void setDown(boolean down) {

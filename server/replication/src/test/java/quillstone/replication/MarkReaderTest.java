@@ -14,8 +14,7 @@ import quillstone.testkit.world.World;
 
 class MarkReaderTest {
   private final World world = new World(1);
-  private final FakeControllers controllers =
-      new FakeControllers(world, List.of(Trio.A, Trio.B, Trio.C), Trio.ALL);
+  private final FakeControllers controllers = new FakeControllers(world, Trio.ONE_COPYSET);
   private final MarkReader reader =
       new MarkReader(controllers, world::nanos, Trio.SMALL, new SimpleMeterRegistry());
 

@@ -5,6 +5,7 @@ import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.ALL;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
 import static quillstone.replication.Trio.TIMEOUT_NANOS;
 import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.takedown;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Key;
@@ -37,7 +39,7 @@ class OutrunTest {
   private static final List<NodeId> NODES = List.of(A, B, C);
   private static final String TEXT = "x".repeat(10_000);
 
-  private final Trio trio = new Trio();
+  private Trio trio = new Trio();
 
   @Test
   void aLoadOutrunsAStarvedReplicaWhichThenCatchesUp() {
@@ -52,6 +54,34 @@ class OutrunTest {
     trio.await("c has it all", () -> trio.documentsOn(C) == 5_000);
     trio.world.runFor(5 * SECONDS);
     assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  @Test
+  void twoStarvedReplicasHoldALoadUpOnlyInTheShardThatTheyShare() {
+    trio =
+        Trio.of(
+            List.of(
+                new Copyset(List.of(A, B, C), ShardSet.of(0)),
+                new Copyset(List.of(A, B, D), ShardSet.range(1, 4)),
+                new Copyset(List.of(A, C, D), ShardSet.range(4, 8))));
+    setLatency(B, 200 * MILLIS);
+    setLatency(C, 200 * MILLIS);
+    long began = trio.world.nanos();
+
+    var writes = new ArrayList<>(documents("d", 10_000));
+    writes.subList(1_000, writes.size()).removeIf(put -> Key.of(put.id(), ALL.size()).shard() == 0);
+
+    assertThat(trio.world.await(write(writes))).hasOnlyElementsOfType(Outcome.Written.class);
+
+    assertThat(trio.world.nanos() - began).as("6.3 s if they take turns").isLessThan(5 * SECONDS);
+    trio.await(
+        "both have caught up",
+        () ->
+            trio.groups().stream()
+                .flatMap(group -> group.seats().stream())
+                .allMatch(seat -> seat.mark() == null));
+    assertThat(trio.fresh(B)).isEqualTo(ShardSet.range(0, 4));
+    assertThat(trio.fresh(C)).isEqualTo(ShardSet.of(0).union(ShardSet.range(4, 8)));
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -51,6 +52,7 @@ final class Trio {
   static final NodeId C = new NodeId("c");
   static final NodeId D = new NodeId("d");
   static final ShardSet ALL = ShardSet.range(0, 8);
+  static final List<Copyset> ONE_COPYSET = List.of(new Copyset(List.of(A, B, C), ALL));
   static final long TIMEOUT_NANOS = 2 * SECONDS;
 
   /** Limits so low that a few hundred writes reach them all. */
@@ -75,7 +77,7 @@ final class Trio {
           /* moveBytesPerSecond= */ 10_000);
 
   final World world = new World(1);
-  final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);
+  final FakeControllers controllers;
 
   final Front documents;
 
@@ -116,22 +118,32 @@ final class Trio {
   }
 
   Trio(ReplicationSettings settings) {
-    this(settings, Release.THIS);
+    this(settings, Release.THIS, ONE_COPYSET);
   }
 
-  private Trio(ReplicationSettings settings, Release release) {
+  private Trio(ReplicationSettings settings, Release release, List<Copyset> copysets) {
+    controllers = new FakeControllers(world, copysets);
     controllers.setRelease(release);
     this.settings = settings;
     world.fabric().setThroughCodecs(true);
     documents = coordinator("x");
-    start(A, B, C);
-    awaitServing(A, B, C);
+    var held = new TreeMap<NodeId, ShardSet>();
+    for (Copyset copyset : copysets) {
+      copyset.nodes().forEach(node -> held.merge(node, copyset.shards(), ShardSet::union));
+    }
+    held.keySet().forEach(this::start);
+    held.forEach(this::awaitServing);
     world.runFor(SECONDS);
+  }
+
+  /** With the same shards on other nodes. */
+  static Trio of(List<Copyset> copysets) {
+    return new Trio(ReplicationSettings.DEFAULT, Release.THIS, copysets);
   }
 
   /** In a cluster whose controllers log what an earlier release did, until {@link #upgrade}. */
   static Trio of(Release release) {
-    return new Trio(ReplicationSettings.DEFAULT, release);
+    return new Trio(ReplicationSettings.DEFAULT, release, ONE_COPYSET);
   }
 
   /** A full stop, after which these nodes start again. */
@@ -234,8 +246,12 @@ final class Trio {
 
   void awaitServing(NodeId... nodes) {
     for (NodeId node : nodes) {
-      await(node + " serves", () -> replica(node).status().serving().equals(ALL));
+      awaitServing(node, ALL);
     }
+  }
+
+  private void awaitServing(NodeId node, ShardSet shards) {
+    await(node + " serves", () -> replica(node).status().serving().equals(shards));
   }
 
   List<Outcome> write(List<Write> writes) {

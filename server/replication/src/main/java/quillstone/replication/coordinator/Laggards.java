@@ -4,20 +4,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
-import quillstone.replication.Placement;
 
 /**
  * Chooses the replicas that a load <i>outruns</i>: it sends them nothing, marks them at once, and
  * leaves them to copy from their peers at their own pace. To a replica that is no different from
  * lost messages, so nothing here bears on safety. But a marked one cannot be searched, and copying
  * costs its peers time too. So only one that has long been far slower than both of them is outrun,
- * and none beside searches. See journal/outrunning-a-replica.md. Owned by the coordinator's loop.
+ * and none beside searches. Each copyset is judged by itself, so two starved nodes hold a load up
+ * only in the shards that they share. See journal/outrunning-a-replica.md. Owned by the
+ * coordinator's loop.
  */
 final class Laggards {
   /** A replica is late if it takes this many times as long as the other two, and this much more. */
@@ -41,7 +43,10 @@ final class Laggards {
   /** Late batches that are further apart are not of one load. */
   private static final long GAP_NANOS = SECONDS.toNanos(2);
 
-  /** One node's record, which is dropped when it has kept up. */
+  /** A node, as one of these three. */
+  private record Member(NodeId node, List<NodeId> copyset) {}
+
+  /** One member's record, which is dropped when it has kept up. */
   private static final class Lateness {
     long trialEndsNanos;
     long lastLateNanos;
@@ -56,20 +61,18 @@ final class Laggards {
   }
 
   private final Loop loop;
-  private final Placement placement;
   private final LoadPacer pacer;
-  private final Map<NodeId, Lateness> records = new HashMap<>();
+  private final Map<Member, Lateness> records = new HashMap<>();
 
-  Laggards(Loop loop, Placement placement, LoadPacer pacer) {
+  Laggards(Loop loop, LoadPacer pacer) {
     this.loop = loop;
-    this.placement = placement;
     this.pacer = pacer;
   }
 
   /** The member that a load should now go on without, if the other two can be searched. */
   @Nullable NodeId outrunIn(Group group) {
     for (Seat seat : group.seats()) {
-      if (isOutrun(seat.node())
+      if (isOutrun(new Member(seat.node(), group.members()))
           && !pacer.isBesideSearches(loop.nanos())
           && group.seats().stream().allMatch(other -> other.equals(seat) || isWell(other))) {
         return seat.node();
@@ -79,25 +82,28 @@ final class Laggards {
   }
 
   /** Notes how long a node has taken over a batch, which a majority stored in the other time. */
-  void note(NodeId node, long tookNanos, long majorityNanos) {
+  void note(NodeId node, Group group, long tookNanos, long majorityNanos) {
     long nowNanos = loop.nanos();
-    if (isOutrun(node)) {
+    var member = new Member(node, group.members());
+    if (isOutrun(member)) {
       return;
     }
-    Lateness record = records.get(node);
+    Lateness record = records.get(member);
     if (tookNanos < LATE_TIMES * majorityNanos + LATE_NANOS) {
       if (record != null && (record.lateBatches -= LATE_PER_PROMPT) < 0) {
-        records.remove(node);
+        records.remove(member);
       }
       return;
     }
     if (record == null || nowNanos - record.lastLateNanos > GAP_NANOS) {
+      // Copysets come and go as replicas move.
+      records.values().removeIf(each -> nowNanos - each.lastLateNanos > GAP_NANOS);
       record = new Lateness(nowNanos);
-      records.put(node, record);
+      records.put(member, record);
     }
     record.lateBatches++;
     record.lastLateNanos = nowNanos;
-    if (nowNanos - record.trialEndsNanos >= 0 && !hasOutrunPeer(node)) {
+    if (nowNanos - record.trialEndsNanos >= 0 && !hasOutrunPeer(member)) {
       record.outrunForNanos = Math.clamp(2 * record.outrunForNanos, SHORTEST_NANOS, LONGEST_NANOS);
       record.outrunUntilNanos = nowNanos + record.outrunForNanos;
       record.lastLateNanos = record.outrunUntilNanos;
@@ -110,15 +116,13 @@ final class Laggards {
     return seat.serving() && seat.mark() == null;
   }
 
-  private boolean isOutrun(NodeId node) {
-    Lateness record = records.get(node);
+  private boolean isOutrun(Member member) {
+    Lateness record = records.get(member);
     return record != null && record.outrunUntilNanos - loop.nanos() > 0;
   }
 
-  /** The load would have to wait for it all the same, in the shards that the two share. */
-  private boolean hasOutrunPeer(NodeId node) {
-    return placement.groups().list().stream()
-        .map(Group::members)
-        .anyMatch(members -> members.contains(node) && members.stream().anyMatch(this::isOutrun));
+  /** A majority needs one of the two. */
+  private boolean hasOutrunPeer(Member member) {
+    return member.copyset.stream().anyMatch(peer -> isOutrun(new Member(peer, member.copyset)));
   }
 }

@@ -58,7 +58,7 @@ final class Quorums {
         new AcknowledgementNotices(
             loop, placement, exchanges, () -> hasFeature(FeatureVersion.SUCCESSION));
     this.grace = new Grace(loop, settings.graceNanos());
-    this.laggards = new Laggards(loop, placement, pacer);
+    this.laggards = new Laggards(loop, pacer);
     this.marker = new Marker(loop, controllers, meters);
     this.probes =
         new LinkProbes(loop, exchanges, placement, Protocols.PROBE, controllers::reportUnreached);

@@ -214,7 +214,7 @@ final class StoreRound implements Exchanges.Listener {
 
   private void notePace(NodeId node) {
     if (outrun == null && isOfALoad()) {
-      quorums.laggards.note(node, quorums.loop.nanos() - startNanos, majorityNanos);
+      quorums.laggards.note(node, batch.group(), quorums.loop.nanos() - startNanos, majorityNanos);
     }
   }
 
