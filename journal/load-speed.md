@@ -65,3 +65,28 @@ The processor's part is spread thin. Of a copy's 100 µs, the table of terms tak
 
 A load was suspected of being a seventh slower than that release's. `a620fa95` and it loaded 200,000 documents into three nodes of one core, in the order old, new, new, old, on a busy machine.
 The release took 2,620 and 2,868 a second, and the later build 3,190 and 4,370. The data nodes used 290 and 267 s of CPU against 257 and 205, start included. So it is no slower there. Six nodes on a whole machine were not compared.
+
+## The merges that a short load did not need
+
+Six nodes on 32 cores did load a million documents a sixth slower than `622e13dd`. The suspects were the beat, shared fsyncs, the ballots of `created`, confined search threads, the compilers' head start and outrunning. **It was none of them.**
+`perf/scripts/load-speed -- --batch 2000` names the threads. These are µs for a document in three copies, the medians of three turns each.
+
+| | flush | apply | merge | replicas' loops | compilers | all | documents a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `622e13dd` | 118 | 119 | 0 | 52 | 53 | 443 | 48,800 |
+| `43dd70f5` | 121 | 116 | **44** | 60 | 61 | 512 | 41,500 |
+
+[Merging 12 flushes at a time](few-large-segments.md#each-change) had replaced 30. A node of that load makes 16, so all six began a merge in its last third. That cost a tenth of a full machine, and its 2 GB met a disk that had spent its burst: a flush of the device's cache took 3 to 5 ms in place of 0.3, and a third of the cores stood idle.
+Four cores had hidden it, since their loads were under 12 flushes.
+
+| one run each, on one machine | µs a document | documents a second | verdict |
+| --- | --- | --- | --- |
+| 12 flushes | 542 | 34,500 | |
+| **30** | 446 | 46,800 | Kept. It also spares 6 million documents [their extra pass](few-large-segments.md#ten-minutes-against-622e13dd), which was not timed again. |
+| 30, with the files in memory | 473 | 47,600 | So the disk is then no limit. |
+| 30, and a window of 4 MiB | 422 | 52,300 | Its host was quieter too. Single puts would wait behind four times as much. |
+| 30, syncing each 64 MB and not each 4, and a log of 1 GB | 545 | 31,400 | The disk stalled for seconds. The stores took that for the load's end, and began to merge. |
+
+A store that is divided among copysets keeps 12, which was measured on the yardstick. The merges are only put off: [searches that come at once](warming-up.md#what-the-first-minute-is-spent-on) now meet them.
+
+**1.5 times `622e13dd`'s speed is out of reach of tuning.** The machine is nine tenths busy, and no method has a tenth of a copy's time. Two thirds of that is done alike by all three replicas, so only a load that indexes once and ships segments could get there.

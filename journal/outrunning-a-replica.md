@@ -23,7 +23,7 @@ So it is if the mark takes that long. At first it was not, and while the control
 ## When
 
 A closed window puts its whole queue at the slowest replica, even if that is only a little slower. So `Laggards` asks for much: two batches in three, for 3 s, must take it three times as long as the other two.
-It is then outrun for 2 s, and for twice as long after each trial of half a second that it fails, up to 16 s. Two nodes that share shards are never both outrun by one coordinator.
+It is then outrun for 2 s, and for twice as long after each trial of half a second that it fails, up to 16 s. A coordinator outruns one member of a copyset at most.
 Nor is one while a peer of it is marked: on shared cores, two of three nodes were outrun in one load, and each fetched tens of thousands of changes.
 Beside searches nothing is outrun, since a marked replica's share of them falls on its fellows.
 
@@ -46,6 +46,8 @@ It fetched nearly every document twice, since it follows both peers and both nam
 The starved replica has no less to index, so the cluster is green hardly sooner, and has two copies of the latest documents until then. Two starved replicas of one copyset still set the pace.
 
 **On a hundred machines it was not enough.** A tenth of the archive (`a620fa95`) loaded at 125,000 documents a second while we watched, with the cluster 70% idle, which is slower than the 18 minutes before, on other hosts.
-A node that lost 60% of its time was outrun, but shared one shard with another that lost 38%, which then set the pace. With three copysets a node such a pair is three times as likely. Outrunning each of them in the copysets that they do not share is the next thing to try.
+A node that lost 60% of its time was outrun, but shared one shard with another that lost 38%, which then set the pace. With three copysets a node such a pair is three times as likely.
+
+So each copyset is now judged by itself, and both are outrun in those that they do not share. In `OutrunTest` that takes such a load from 6.3 s to 4.0, of which 3 are the trial. The shard that they share still needs one of them, but has most of that one's time, since its copying holds one frame at a time. **This was not run on real machines.**
 
 The promise that a load marks no live replica is dropped. Its test, `aLoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone`, keeps its scene in `BulkLoadTest` and asserts what holds now. The old assertions hold beside searches, in a second test.
