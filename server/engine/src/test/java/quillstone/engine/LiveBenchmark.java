@@ -29,7 +29,6 @@ import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.TextCorpus;
 import quillstone.bench.workload.WriteMix;
-import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -52,7 +51,8 @@ import quillstone.store.Snapshot;
  * Loads one node's store, and at once gives it searches, the standard writes and erasures. It
  * prints the store's shape and its threads' CPU as they go on, and at last a digest of some hits,
  * which is the same for any build. Its arguments are a new folder, a file that keeps the searches
- * from one run to the next, the shards, the documents and the seconds.
+ * from one run to the next, the shards, the documents and the seconds. The property {@code
+ * quillstone.nodesOnMachine} divides the machine's memory, as it does for a node.
  */
 final class LiveBenchmark {
   private static final int WRITES = Integer.getInteger("writes", 670);
@@ -80,9 +80,6 @@ final class LiveBenchmark {
 
   private static final int ERASE_SECONDS = Integer.getInteger("erase", 1800);
   private static final long DISK_BYTES = Integer.getInteger("disk", 30) * 1_000_000_000L;
-
-  /** The memory for segments, if it is not to be all that the machine has. */
-  private static final long POOL_BYTES = Integer.getInteger("pool", 0) * 1_000_000_000L;
 
   private static final int STEP_SECONDS = Integer.getInteger("step", 20);
   private static final int QUERIES = 40_000;
@@ -117,8 +114,7 @@ final class LiveBenchmark {
     var collection = new CollectionSpec("archive", Integer.parseInt(arguments[2]), Mapping.DEFAULT);
     Runtime runtime = Runtime.getRuntime();
     int cores = Integer.getInteger("cores", runtime.availableProcessors());
-    var usual = IndexSettings.forMachine(cores, runtime.maxMemory());
-    var settings = POOL_BYTES == 0 ? usual : TestIndex.in(new BlockPool(POOL_BYTES), usual);
+    var settings = IndexSettings.forMachine(cores, runtime.maxMemory());
     try (var index = new TestIndex(Path.of(arguments[0]), collection, settings, DiskGate.OPEN)) {
       new LiveBenchmark(index, Integer.parseInt(arguments[3]))
           .run(Path.of(arguments[1]), Integer.parseInt(arguments[4]));

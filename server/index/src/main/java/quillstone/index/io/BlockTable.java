@@ -26,6 +26,7 @@ final class BlockTable {
 
   private static final long WORD_BYTES = (long) Long.SIZE * BLOCK_BYTES;
   private static final int WORDS_PER_HUGE_PAGE = (int) (Pages.HUGE_BYTES / WORD_BYTES);
+  static final int HUGE_PAGE_BLOCKS = WORDS_PER_HUGE_PAGE * Long.SIZE;
   private static final int MAX_LOCKS = 32;
 
   final MemorySegment memory;
@@ -44,6 +45,9 @@ final class BlockTable {
 
   /** Whether a word may lie in a huge page. */
   private final boolean[] huge;
+
+  /** For the first word of a huge page, whether that was joined and has lost no block since. */
+  private final boolean[] joined;
 
   /** The generation in which the hand last found the block ready. */
   private final long[] idleSince;
@@ -75,6 +79,7 @@ final class BlockTable {
     pinned = new long[words];
     charged = new long[words];
     huge = new boolean[words];
+    joined = new boolean[words];
     idleSince = new long[blocks];
     asked = new long[words];
     users = new int[blocks];
@@ -231,28 +236,30 @@ final class BlockTable {
     var _ = passes(block, target -> target.copyFrom(bytes) != null);
   }
 
-  /** Takes room for some blocks before they are read. A word that is all taken gets huge pages. */
+  /** Takes room for some blocks before they are read. A stretch that is all taken is made huge. */
   void reserve(int from, int to) {
-    for (int first = 0; first < words(); first += WORDS_PER_HUGE_PAGE) {
+    int start = from / HUGE_PAGE_BLOCKS * WORDS_PER_HUGE_PAGE;
+    for (int first = start; first * Long.SIZE < to; first += WORDS_PER_HUGE_PAGE) {
       synchronized (lockOf(first)) {
         int end = Math.min(words(), first + WORDS_PER_HUGE_PAGE);
         for (int word = first; word < end && !closed; word++) {
           charge(word, mask(word, from, to));
         }
-        if (isWhole(charged, first) && !huge[first]) {
-          Arrays.fill(huge, first, end, true);
-          pool.pages().preferHuge(hugePageAt(first), true);
+        if (isWhole(charged, first)) {
+          preferHuge(first);
         }
       }
     }
   }
 
-  /** Joins the stretches that got small pages since they were begun before they were reserved. */
+  /** Makes a huge page of each stretch that is all present, however its blocks came. */
   void join() {
     for (int first = 0; first < words(); first += WORDS_PER_HUGE_PAGE) {
       synchronized (lockOf(first)) {
-        if (isWhole(present, first) && huge[first]) {
+        if (!joined[first] && isWhole(present, first)) {
+          preferHuge(first);
           pool.pages().join(hugePageAt(first));
+          joined[first] = true;
         }
       }
     }
@@ -314,10 +321,18 @@ final class BlockTable {
     charged[word] |= blocks;
   }
 
+  private void preferHuge(int firstWord) {
+    if (!huge[firstWord]) {
+      Arrays.fill(huge, firstWord, firstWord + WORDS_PER_HUGE_PAGE, true);
+      pool.pages().preferHuge(hugePageAt(firstWord), true);
+    }
+  }
+
   private void free(int word, long freed) {
     if (huge[word]) {
       int first = word - word % WORDS_PER_HUGE_PAGE;
       Arrays.fill(huge, first, first + WORDS_PER_HUGE_PAGE, false);
+      joined[first] = false;
       pool.pages().preferHuge(hugePageAt(first), false);
       pool.pages().split(hugePageAt(first));
     }

@@ -1,5 +1,6 @@
 package quillstone.index.io;
 
+import static quillstone.index.io.BlockTable.HUGE_PAGE_BLOCKS;
 import static quillstone.index.io.BlockTable.bytesOf;
 import static quillstone.index.io.BlockTable.mask;
 import static quillstone.index.io.Section.BLOCK_BYTES;
@@ -192,27 +193,37 @@ final class OwnedBlocks {
       preloaded = false;
       want(wantedFrom);
     }
-    if (preloaded) {
-      return;
-    }
     try {
-      for (int word = wantedFrom / Long.SIZE; word < words(); word++) {
-        long absent = mask(word, wantedFrom, blocks) & ~table.present(word);
-        while (absent != 0 && !table.isClosed()) {
-          if (!(evicting
-              ? pool.awaitRoom()
-              : pool.hasRoomFor(bytesOf(absent & ~table.charged(word))))) {
-            return;
-          }
-          absent &= ~readRun(word, absent, Route.CACHED, () -> {});
-        }
-      }
-      table.join();
-      preloaded = true;
+      preloaded = preloaded || readWanted(evicting);
     } catch (UncheckedIOException | CorruptSectionException _) {
       // A search or the scrubber meets it too, and reports it.
       wantedFrom = blocks;
     }
+    // Blocks that were evicted for a while may all have come back through misses, in small pages.
+    if (preloaded && !retired) {
+      table.join();
+    }
+  }
+
+  /** False if the room has run out. */
+  private boolean readWanted(boolean evicting) {
+    for (int word = wantedFrom / Long.SIZE; word < words(); word++) {
+      int first = word * Long.SIZE;
+      // A merge's result seldom fits beside its sources, and joining would copy it once more.
+      if (first % HUGE_PAGE_BLOCKS == 0 && pool.hasRoomFor(Pages.HUGE_BYTES)) {
+        table.reserve(Math.max(first, wantedFrom), Math.min(blocks, first + HUGE_PAGE_BLOCKS));
+      }
+      long absent = mask(word, wantedFrom, blocks) & ~table.present(word);
+      while (absent != 0 && !table.isClosed()) {
+        if (!(evicting
+            ? pool.awaitRoom()
+            : pool.hasRoomFor(bytesOf(absent & ~table.charged(word))))) {
+          return false;
+        }
+        absent &= ~readRun(word, absent, Route.CACHED, () -> {});
+      }
+    }
+    return true;
   }
 
   /** Reads the first of some blocks of a word with those that adjoin it, and returns which. */

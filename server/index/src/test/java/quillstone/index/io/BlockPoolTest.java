@@ -14,7 +14,9 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,47 @@ class BlockPoolTest {
 
     assertThat(pool.misses()).isZero();
     assertThat(section.isCrowdedOut()).isFalse();
+  }
+
+  @Test
+  void whatDoesNotFitAtFirstStillComesInHugePages() throws IOException {
+    var pages = new HugePages();
+    var tight = new BlockPool(6 * MB, 0, pages);
+    try (var own = new OwnedSections(tight)) {
+      Section section = own.shared(fileOf(8));
+      section.wantFrom(0);
+      section.preload();
+
+      assertThat(pages.huge).hasSize(3);
+      assertThat(pages.small).isEmpty();
+    }
+  }
+
+  @Test
+  void aSectionThatLacksNothingEndsInHugePagesHoweverItsBlocksCame() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      var random = new SplittableRandom(seed);
+      var pages = new HugePages();
+      var changing = new BlockPool(MB, 0, pages);
+      var itsKeeper = new PoolKeeper(changing, _ -> changing.budgetBytes());
+      try (var own = new OwnedSections(changing)) {
+        Section section = own.shared(fileOf(8));
+        section.wantFrom(0);
+        for (int round = 0; round < 4; round++) {
+          changing.setBudget(random.nextInt(1, 10) * MB);
+          while (itsKeeper.followBudget()) {}
+          var _ = random.nextBoolean() && itsKeeper.fill();
+          changing.setBudget(16 * MB);
+          int missed = random.nextBoolean() ? 8 * BLOCKS_PER_MB + 1 : random.nextInt(BLOCKS_PER_MB);
+          try (Lease _ = section.lease()) {
+            section.check(0, (long) missed * BLOCK_BYTES);
+          }
+          var _ = itsKeeper.fill();
+
+          assertThat(pages.huge).as("seed %d, round %d", seed, round).hasSize(4);
+        }
+      }
+    }
   }
 
   @Test
@@ -425,6 +468,46 @@ class BlockPoolTest {
     @Override
     public synchronized void release(MemorySegment range) {
       releasedBytes += range.byteSize();
+    }
+  }
+
+  /** Follows what Linux makes of each whole stretch of 2 MB, by its address. */
+  private static final class HugePages implements Pages {
+    private final Set<Long> advised = new HashSet<>();
+    final Set<Long> huge = new HashSet<>();
+    final Set<Long> small = new HashSet<>();
+
+    @Override
+    public MemorySegment reserve(long bytes, Arena arena) {
+      return new AnonymousPages().reserve(bytes, arena);
+    }
+
+    @Override
+    public void take(MemorySegment range) {
+      long page = range.address() & -HUGE_BYTES;
+      if (!huge.contains(page) && !small.contains(page)) {
+        (advised.contains(page) ? huge : small).add(page);
+      }
+    }
+
+    @Override
+    public void release(MemorySegment range) {
+      long page = range.address() & -HUGE_BYTES;
+      if (huge.remove(page)) {
+        small.add(page);
+      }
+    }
+
+    @Override
+    public void preferHuge(MemorySegment range, boolean isHuge) {
+      var _ = isHuge ? advised.add(range.address()) : advised.remove(range.address());
+    }
+
+    @Override
+    public void join(MemorySegment stretch) {
+      if (advised.contains(stretch.address()) && small.remove(stretch.address())) {
+        huge.add(stretch.address());
+      }
     }
   }
 
