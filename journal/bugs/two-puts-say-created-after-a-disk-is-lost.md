@@ -1,4 +1,4 @@
-# Two puts said `created` after a disk was lost (fixed)
+# Two puts say `created` after a disk is lost (fixed, but for one case)
 
 **Found by** `OVERRIDE` seeds 701022 and 701927, as `EXISTENCE_CHANGES_ONCE`. Neither needed an override. No release has this code.
 
@@ -13,6 +13,13 @@
 | --- | --- |
 | They give no credit. | `SMALL` seed 800756 then gave a 500 with one bad node. The two sound replicas had seen so many writes of the id that they no longer recalled the claim. |
 | They count if both nodes still have their boot numbers. | Not built. A copy can be found damaged without a restart. |
-| **A witness's word stands if it also helps to settle the write, and has served since the claim.** | Chosen |
+| A witness's word stands only if it also helps to settle the write, and has served since the claim. | Safe, but 6 of 20,000 seeds gave a 500 with one bad node. A witness had restarted, or lost its seat in a move. |
+| **The word of two stands if one of them so helps to settle it, and no other replica then names a rival.** | Chosen |
 
-**Tests.** `OvertakenWritesTest#aPutThatIsLostBeforeItIsSettledDoesNotKeepItsCreation` failed before. `aCreationKeepsItsCreditThoughTheThirdReplicaRestartsBeforeItIsSettled` tells the story of the first row.
+## What is open
+
+The replica that cleared the second put names it as a rival, unless it has restarted *again*. So both still say `created` if all this happens while the first put is held up: a disk that has it is lost, its other holder is cut off, the second put is stored, one of its replicas restarts, and the other is too slow to answer the first. The right document is kept. No seed has reached this.
+
+The coordinator cannot tell this from a plain restart of a witness. Either would need a 500, or a seat would have to record the view in which it was last rebuilt, which changes the controllers' log.
+
+**Tests.** `OvertakenWritesTest#aPutThatIsLostBeforeItIsSettledDoesNotKeepItsCreation` failed before. `aCreationKeepsItsCreditThoughTheThirdReplicaRestartsBeforeItIsSettled` tells the story of the first row, and `norIfItIsThenSettledByOneOfThemAndTheReplicaThatKeptIt` the open case.

@@ -28,6 +28,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
 import quillstone.simulation.oracle.Filing;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** Writes of one id that overtake each other, also while only two replicas can say who did. */
@@ -148,6 +149,34 @@ class OvertakenWritesTest {
   /** C was never marked, so B recovers from it, and the two serve without the first put. */
   @Test
   void aPutThatIsLostBeforeItIsSettledDoesNotKeepItsCreation() {
+    loseAPutAndCreateAgain(() -> {});
+  }
+
+  @Test
+  void norIfThoseThatClearedItsRivalRestartAgain() {
+    loseAPutAndCreateAgain(
+        () -> {
+          restartAll(B, C);
+          s.fabric.drop(sentBy(X).and(to(A)));
+        });
+  }
+
+  @Test
+  @KnownBug("two-puts-say-created-after-a-disk-is-lost")
+  void norIfItIsThenSettledByOneOfThemAndTheReplicaThatKeptIt() {
+    loseAPutAndCreateAgain(
+        () -> {
+          restartAll(B);
+          s.fabric.drop(sentBy(X).and(to(C)));
+        });
+  }
+
+  private void restartAll(NodeId... nodes) {
+    List.of(nodes).forEach(s::restart);
+    s.await(() -> s.serves(B) && s.serves(C));
+  }
+
+  private void loseAPutAndCreateAgain(Runnable afterwards) {
     s.world.runFor(SECONDS);
     s.fabric.drop(any(Request.Fetch.class));
     Fabric.Rule notC = s.fabric.drop(sentBy(X).and(to(C)));
@@ -156,10 +185,12 @@ class OvertakenWritesTest {
     var first = begin(X, lost);
     s.world.runFor(100 * MILLIS);
     Fabric.Rule notAgain = s.fabric.drop(carrying(lost));
-    s.crash(A);
+    Fabric.Rule notA = s.fabric.drop(to(A).and(sentBy(B, C, Y)));
     s.restartEmpty(B);
     s.await(() -> s.serves(B));
     Outcome second = s.world.await(begin(Y, s.put()));
+    notA.lift();
+    afterwards.run();
 
     List.of(notC, noMark, notAgain).forEach(Fabric.Rule::lift);
 

@@ -66,7 +66,7 @@ final class Script {
     this(/* upgrading= */ false);
   }
 
-  /** While K is of the release before, the rules that newer ones back up must hold alone. */
+  /** While A is of the release before, the rules that newer ones back up must hold alone. */
   Script(boolean upgrading) {
     this(upgrading ? Shape.withDefaults(5, 1).upgrading() : Shape.withDefaults(5, 1));
   }

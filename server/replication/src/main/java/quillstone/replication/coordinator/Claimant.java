@@ -209,8 +209,9 @@ final class Claimant {
    * claim since its own have named no rival, every later write has read it.
    *
    * <p>That holds only if they keep it. Until it is settled, one that loses its disk can recover
-   * without it, from the third. So the word of an ended view counts once the same replica, with its
-   * memory unbroken, has helped to settle it. That replica may by then have dropped the claims.
+   * without it, from the third, and those two can clear a rival. So the word of an ended view
+   * stands only if the round that settles the write has a witness, and names no rival. A witness
+   * with unbroken memory cannot have cleared one, and may only have dropped the claims.
    *
    * @param remembering those that have stored it, and have served since its claim
    */
@@ -226,8 +227,14 @@ final class Claimant {
       }
       present += witnesses.contains(node) ? 1 : 0;
     }
+    boolean disputed = false;
+    for (var report : overtaken.entrySet()) {
+      NodeId node = report.getKey();
+      disputed |=
+          report.getValue().hasRival() && !(witnesses.contains(node) && remembering.contains(node));
+    }
     List<Overtaken> reports = List.copyOf(overtaken.values());
-    if (present >= MAJORITY) {
+    if (present >= MAJORITY || (present > 0 && witnesses.size() >= MAJORITY && !disputed)) {
       credit = settled ? Credit.EARNED : Credit.UNCONFIRMED;
     } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
       credit = Credit.UNCONFIRMED;

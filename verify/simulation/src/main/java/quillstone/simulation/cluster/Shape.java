@@ -106,20 +106,18 @@ public record Shape(
         scatter.withBeat(FixedBeat.of(periodNanos)));
   }
 
-  /**
-   * The first controller claims to be of release 0.5, so that all nodes do without what is newer.
-   */
+  /** A founder claims to be of release 0.5, so that all nodes do without what is newer. */
   public Shape upgrading() {
     var all = new ArrayList<>(members);
-    Member old = all.getFirst();
+    Member old = all.stream().filter(each -> each.has(Role.DATA)).findFirst().orElseThrow();
     all.set(
-        0,
+        all.indexOf(old),
         new Member(old.id(), old.rack(), old.roles(), old.address(), old.http(), RELEASED_VERSION));
     return new Shape(all, founders, shards, replication, control, scatter);
   }
 
   public boolean isUpgrading() {
-    return members.getFirst().featureVersion() < FeatureVersion.LATEST;
+    return members.stream().anyMatch(each -> each.featureVersion() < FeatureVersion.LATEST);
   }
 
   /** Makes every data node a relay too, with cells of this many leaves. */
