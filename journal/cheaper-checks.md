@@ -79,3 +79,34 @@ A model that wrote none of this judged it. These were made strict again, at a co
 | No `quick` for `consensus` and `transport` | Their fault tests race real threads, and it changed their timing. |
 
 The other waits have no slow timer that could satisfy them. Commands in the test's JVM stay: they return sooner, so what follows one meets the cluster earlier.
+
+## A second pass
+
+A whole run then took 1,130 s and 27,500 s of CPU: 933 s for the jobs that share the cores, and 196 s for the real deadlines. **Thirteen minutes is still missed.** The figures below are of samples on a busy machine.
+
+| change | result |
+| --- | --- |
+| A command reads only its own options, and not those of all twenty. So does each node as it starts. | 0.58 s of CPU against 1.22, for `status --version`, twice by turns. Over a run we estimate 1,000 s. |
+| The launcher has no heap mapped in that cannot fit. | A user no longer waits for half of the machine before the refusal. |
+| The warm-up's searches no longer reach the slow log. | A node had written 170 such lines in two starts. |
+| `promises-with-changes` runs again on shared cores, without `PLANNED_WORK`. | It **adds** about 1,360 s. |
+
+A reader had objected that the older promises no longer met starved cores in that run. The new job is the run as it was on six shared cores, and the one on idle cores is unchanged.
+
+| tried or weighed | result |
+| --- | --- |
+| An archive of classes from a cluster that also loads, searches, swaps and backs up | A node loads 1,700 classes from jars in place of 3,200. `RestoreSafetyTest`'s nodes took 53.8 s against 55.5, once each, and the archive comes later. Left out. |
+| Profiles of a cold start, of `SwapSequencesTest`, of the checker's nodes and of the simulation | All flat. A cold start takes 5.9 s, and a node at rest 0.09 of a core. |
+| Sharing clusters | Most classes that could cost 20 to 45 s each, so perhaps 400 s in all. Not built. |
+| `quick` for the checker | We had guessed that its cost was a hot spot. `promises-with-restarts` starts 14 nodes as shipped, and each compiles and runs cold under load for some 200 s of CPU. Only fewer or cheaper starts would help, and both make it weaker. |
+| Simulations and `lint` on the cores that the real deadlines leave idle | It would save about 85 s. Not done, since a full machine slows every core. |
+
+## Tidying beside it
+
+| what | outcome |
+| --- | --- |
+| The command's import of the benchmark | The benchmark's jar adds `bench` as a service. |
+| The circles of `TermEntry` and `CollectionCatalog` through `legacy` | Gone. The packages still refer to each other, since today's readers call the old ones. |
+| The 429 of a node that doubts its client | Its type must stay that of an overload, and release 0.5 sends only the words. They are now written once, and `DoubtedClientTest` ties the client to them. |
+| A package for the controllers' rules of swaps | Tried, and dropped. Its ten classes and the ledger's use each other, so it made a new circle and 45 errors of access. The rules must run in the ledger and the catch-up on a coordinator, so one module cannot hold both. |
+| Code for old programs | None could go. What is left serves stored data, or a rolling upgrade that the manual promises. |

@@ -19,3 +19,19 @@ At `c7ce977`, 3 of the first million small seeds failed. Two were slow or stuck 
 
 There are 125 patches. Each was caught when it was written or last rewritten, many of them only by a script.
 `old-view-report-clears-mark` and `old-damage-counts-again` are caught by scripted tests, and by no seed that was tried.
+
+## After exact existence
+
+`OVERRIDE` and `BEAT` had seemed to hang. They do not: a seed of `OVERRIDE` has 44,000 steps and takes up to 0.25 s of CPU, so the default of 10,000 takes most of an hour on one core. A campaign now shows its progress.
+
+Fresh seeds found three wrong answers, which [that entry](../exact-existence.md#what-the-simulation-found) lists: two in 2,000 of `OVERRIDE`, one in 10,000 of `CONDITIONS` and one in 10,000 of `SMALL`. `bin/test` runs too few to meet such.
+
+Five mutants had outlived their tests, since newer rules had come to back theirs up. Four of those rules stand alone while a node of release 0.5 is in the cluster, which no seed had simulated. The scale `UPGRADE` now does.
+
+| mutant | caught by |
+| --- | --- |
+| `ballot-ignores-the-clock`, `clock-is-not-raised`, `losses-ignore-memory` | Their scripts, which now also run during an upgrade |
+| `one-promise-is-enough` | The sixth seed of `UPGRADE` |
+| `former-member-recalls-no-rival` | Its script, with two updates as well as two creations |
+
+Five more now name the script that catches them. `takedown-reaches-one-member` survives 150 seeds of its scale.
