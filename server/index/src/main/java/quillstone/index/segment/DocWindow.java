@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DocWindow {
   /** The longest stretch that a search takes at once. Several such windows fit the first cache. */
-  public static final int MAX_DOCS = Integer.getInteger("k.win", 65536);
+  public static final int MAX_DOCS = 65_536;
 
   private static final long[] ZEROS = new long[MAX_DOCS / Long.SIZE];
 

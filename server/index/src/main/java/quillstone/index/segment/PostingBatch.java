@@ -2,7 +2,7 @@ package quillstone.index.segment;
 
 /** Ascending documents, with an impact for each. Owned by one thread, and reused. */
 public class PostingBatch {
-  public static final int CAPACITY = Integer.getInteger("k.cap", 512);
+  public static final int CAPACITY = 512;
 
   /** Its arrays have room for a whole vector that starts within the capacity. */
   public static final int LENGTH = CAPACITY + 16;

@@ -64,8 +64,6 @@ public final class ScoreSums {
   private boolean isTabulated;
 
   private ScoreSums() {}
- final int[] entries = new int[1040];
-  static final int KERNEL = Integer.getInteger("k.kernel", 0);
 
   /** The thread's sums, set to 0 for the window's documents. Those of others mean nothing. */
   public static ScoreSums over(DocWindow window) {
@@ -157,38 +155,6 @@ public final class ScoreSums {
     byte[] own = sums;
     int[] table = tabulate();
     int offset = base - from;
-    if (KERNEL == 1 && offset == 0 && own.length == 65536 && table.length == 256) {
-      for (int i = 0; i < count; i++) {
-        int place = memory.get(Section.CHAR, lows + 2L * i);
-        int sum = (own[place] & MAX) + table[memory.get(ValueLayout.JAVA_BYTE, impacts + i) & 255];
-        own[place] = (byte) sum;
-        if (sum > MAX) own[place] = (byte) MAX;
-      }
-      return;
-    }
-    if (KERNEL >= 3) {
-      int loaded = 0;
-      for (int i = 32; i < count; i += 64) {
-        loaded += memory.get(Section.CHAR, lows + 2L * i - 64) + memory.get(Section.CHAR, lows + 2L * i) + memory.get(ValueLayout.JAVA_BYTE, impacts + i);
-      }
-      quillstone.index.io.Prefetcher.keep(loaded + memory.get(Section.CHAR, lows + 2L * count - 2) + memory.get(ValueLayout.JAVA_BYTE, impacts + count - 1));
-    }
-    if (KERNEL == 2) {
-      int[] entries = this.entries;
-      for (int done = 0; done < count; done += 1024) {
-        int n = Math.min(1024, count - done);
-        for (int i = 0; i < n; i += 16) {
-          var l = (IntVector) jdk.incubator.vector.ShortVector.fromMemorySegment(jdk.incubator.vector.ShortVector.SPECIES_256, memory, lows + 2L * (done + i), java.nio.ByteOrder.LITTLE_ENDIAN).convertShape(jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I, INTS, 0);
-          var m = (IntVector) ByteVector.fromMemorySegment(ByteVector.SPECIES_128, memory, impacts + done + i, java.nio.ByteOrder.LITTLE_ENDIAN).convertShape(jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I, INTS, 0);
-          l.add(offset).and(0xFFFF).lanewise(jdk.incubator.vector.VectorOperators.LSHL, 8).or(m).intoArray(entries, i);
-        }
-        for (int i = 0; i < n; i++) {
-          int e = entries[i];
-          add(own, e >>> 8, table[e & (table.length - 1)]);
-        }
-      }
-      return;
-    }
     for (int i = 0; i < count; i++) {
       int impact = memory.get(ValueLayout.JAVA_BYTE, impacts + i) & (table.length - 1);
       add(own, memory.get(Section.CHAR, lows + 2L * i) + offset, table[impact]);
@@ -215,11 +181,6 @@ public final class ScoreSums {
   public void addBitmap(int stretch, MemorySegment memory, long bitmap, long impacts, int count) {
     if (stretch == 0) {
       bitmaps.tabulate(this::unitsOf);
-    }
-    if (KERNEL >= 4) {
-      int loaded = 0;
-      for (int i = 0, n = stretches.endWord(stretch) - stretches.firstWord(stretch); i < n; i += 8) loaded += memory.get(ValueLayout.JAVA_BYTE, bitmap + 8L * i);
-      quillstone.index.io.Prefetcher.keep(loaded);
     }
     bitmaps.lookUp(memory, impacts, count);
     bitmaps.add(memory, bitmap, stretches.firstWord(stretch), stretches.endWord(stretch), sums);

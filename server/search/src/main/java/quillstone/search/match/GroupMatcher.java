@@ -122,9 +122,7 @@ final class GroupMatcher extends Matcher {
   @Override
   void check(DocBatch batch, double least, boolean required) {
     Matcher here = in(group.current);
-    if (K.ABOVE && here instanceof PostingsMatcher word && !word.addsParts) {
-      word.checkBelow(batch, least, required, bound);
-    } else if (here != null) {
+    if (here != null) {
       here.check(batch, least, required);
     } else if (required) {
       batch.size = 0;
@@ -166,14 +164,6 @@ final class GroupMatcher extends Matcher {
         null,
         cost(chooser, whole, isCrowded ? whole.size : whole.estimate(minImpact)),
         passes);
-    for (Tier list = whole; K.MID > 0 && list.better != null && list.size > 4000 && !lead.addsParts; list = list.better) {
-      int mid = list.minImpact > 1 ? (list.minImpact + list.better.minImpact) / 2 : list.better.minImpact - K.MID;
-      double drop = bound - lead.bm25.boundOfImpact(mid - 1);
-      if (mid > minImpact && drop > 0) {
-        int size = list.size / 4;
-        chooser.consider(this, new Tier(list, mid, size), cost(chooser, list, size), Math.max(1, gap / drop));
-      }
-    }
     for (Tier tier = whole.better; tier != null && !lead.addsParts; tier = tier.better) {
       double drop = bound - lead.bm25.boundOfImpact(tier.minImpact - 1);
       if (drop > 0) {
@@ -189,7 +179,7 @@ final class GroupMatcher extends Matcher {
   float boundBelow(Tier tier) {
     PostingsMatcher leader = requireNonNull(lead);
     float below = leader.bm25.boundOfImpact(tier.minImpact - 1);
-    for (int i = 0; i < matchers.length && !tier.virtual; i++) {
+    for (int i = 0; i < matchers.length; i++) {
       if (group.isOpen(i)
           && matchers[i] instanceof PostingsMatcher other
           && other.estimate * MINOR_LIST > leader.estimate) {

@@ -145,27 +145,6 @@ final class Pass {
         if (candidates > 0) {
           int from = Math.max(firstDoc, searched.from());
           dropEarlier(clause, batch);
-          long before = space.work;
-          if (searched.seen != null && isUnder(searched.seenUnder)) {
-            long[] seen = searched.seen;
-            int kept = 0;
-            for (int i = 0; i < batch.size; i++) {
-              int doc = batch.docs[i];
-              batch.docs[kept] = doc;
-              batch.impacts[kept] = batch.impacts[i];
-              kept += (int) (~seen[doc >> 6] >>> doc) & 1;
-            }
-            batch.size = kept;
-          }
-          if (K.SEEN > 0 && (searched.seen == null ? searched.work * K.SEEN > searched.segment().size() : !isUnder(searched.seenUnder))) {
-            searched.seen = new long[searched.segment().size() / 64 + 1];
-            searched.seenUnder = branch();
-          }
-          int marks = searched.seen != null && searched.seenUnder == branch() ? batch.size : 0;
-          if (marks > 0) {
-            if (marked == null) marked = new int[DocBatch.CAPACITY];
-            System.arraycopy(batch.docs, 0, marked, 0, marks);
-          }
           if (ties != null) {
             ties.dropLosers(batch, top, (searched.to() - nextDoc) / (double) (nextDoc - from));
           }
@@ -173,29 +152,13 @@ final class Pass {
           if (batch.size > 0 && !offer(clause, source, from, batch, top)) {
             range = firstRange;
             nextDoc = firstDoc;
-          } else if (!isTied) {
-            for (int i = 0; i < marks; i++) searched.seen[marked[i] >> 6] |= 1L << marked[i];
           }
-          searched.work += space.work - before;
           return candidates;
         }
       }
     }
     driver.bound = below < need - checks.sumOfBounds() ? Matcher.NO_MATCH : below;
     return 0;
-  }
-
-  int[] marked;
-  Matcher branch() {
-    Matcher m = driver;
-    for (; m.parent != null; m = m.parent) {
-      if (m.parent instanceof DisMaxMatcher best && best.takesOnlyBest() && best.addends().stream().filter(x -> !x.isSpent()).count() > 1) break;
-    }
-    return m;
-  }
-  boolean isUnder(Matcher top) {
-    for (Matcher m = driver; m != null; m = m.parent) if (m == top) return true;
-    return false;
   }
 
   private @Nullable DrivingMatcher driverIn(int index, double need) {

@@ -17,7 +17,7 @@ import quillstone.model.cluster.ShardSet;
  */
 public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
-  private static final int DOCS_PER_LOOKUP = (int) K.p("dpl",250);
+  private static final int DOCS_PER_LOOKUP = 250;
 
   /**
    * Or as so many that a filter has left out between its ranges. Each list is then entered in
@@ -26,7 +26,7 @@ public final class PassRanker {
   private static final int FILTERED_OUT_PER_LOOKUP = 50;
 
   /** Or as summing so many postings. */
-  private static final double POSTINGS_PER_LOOKUP = K.p("ppl",7);
+  private static final double POSTINGS_PER_LOOKUP = 7;
 
   /** The same for starting on windows at all. */
   private static final int WINDOWS_COST = 1500;
@@ -174,7 +174,7 @@ public final class PassRanker {
     if (chooser.driver == null || !affords(chooser.work, query, segments) || !top.wantsFew()) {
       return false;
     }
-    budget -= K.REAL > 0 ? 0 : chooser.work / 2 / K.BUDGET;
+    budget -= chooser.work / 2;
     pass = new Pass(plan.space, query, segments, shards, chooser.driver, chooser.tier, need);
     pass.prefetch(plan.prefetcher);
     allowed =
@@ -186,13 +186,7 @@ public final class PassRanker {
 
   /** Returns how many candidates it read. */
   private int goOn(Pass current, DocBatch batch) {
-    long before = plan.space.work;
     int candidates = current.rankBatch(batch, top);
-    if (K.REAL > 0) {
-      double work = (plan.space.work - before + candidates) * K.REAL;
-      var _ = affords(work, root, group);
-      budget -= work;
-    }
     budget = current.isTied ? -1 : budget;
     allowed -= current.dropsTies() ? 0 : candidates;
     if (allowed < 0) {

@@ -153,17 +153,7 @@ abstract class PostingsMatcher extends DrivingMatcher {
 
   @Override
   final void check(DocBatch batch, double least, boolean required) {
-    checkBelow(batch, least, required, maxScore);
-  }
-
-  final void checkBelow(DocBatch batch, double least, boolean required, float most) {
     int present = find(batch);
-    if (most < maxScore) {
-      int limit = bm25.firstImpactAbove(most);
-      for (int p = 0; p < present; p++) {
-        batch.scores[batch.indexes[p]] -= 1e30 * ((limit - 1 - batch.impacts[p]) >>> 31);
-      }
-    }
     int[] docs = batch.docs;
     double[] scores = batch.scores;
     if (required) {
@@ -203,7 +193,6 @@ abstract class PostingsMatcher extends DrivingMatcher {
   final int find(DocBatch batch) {
     space.account.poll((long) batch.size * parts.length);
     int present = first.find(batch.docs, batch.size, batch.indexes, batch.impacts);
-    space.work += batch.size + 3 * present;
     toImpacts(first, batch.impacts, present);
     return findInOtherParts(batch, present);
   }
@@ -215,9 +204,7 @@ abstract class PostingsMatcher extends DrivingMatcher {
       for (int p = 0; p < present; p++) {
         own.counts[p] = batch.docs[batch.indexes[p]];
       }
-      space.work += present;
       present = parts[part].find(own.counts, present, own.indexes, own.impacts);
-      space.work += 3 * present;
       toImpacts(parts[part], own.impacts, present);
       for (int p = 0; p < present; p++) {
         int before = batch.impacts[own.indexes[p]];

@@ -32,7 +32,6 @@ final class Scope extends Binding {
   int[] typical = NO_DOCS;
 
   int failedModels;
-  long[] seen; Matcher seenUnder; long work;
 
   /** Whether a clause that is bound here reads stored text for its exact scores. */
   boolean readsText;

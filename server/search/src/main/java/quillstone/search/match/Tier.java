@@ -31,9 +31,6 @@ final class Tier {
     knownImpact = better == null ? postings.maxImpact() : better.minImpact;
   }
 
-  boolean virtual;
-  Tier(Tier real, int minImpact, int size) { postings = real.postings; this.size = size; this.minImpact = minImpact; better = null; known = 0; knownImpact = 0; virtual = true; }
-
   /** About how many postings have this impact or more, which no better tier has all of. */
   int estimate(int impact) {
     int doublings = Math.clamp((knownImpact - impact) / IMPACTS_PER_DOUBLING, 0, 30);

@@ -10,7 +10,6 @@ import quillstone.search.account.SearchAccount;
  * time, so they share two arrays, and neither is much longer than one document.
  */
 final class Workspace {
-  long work;
   private static final int[] EMPTY = new int[0];
 
   final SearchAccount account;
