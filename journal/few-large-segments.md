@@ -99,7 +99,7 @@ Only a tenth or a twentieth of the searches were run, so each paid for waking a 
 The large store had a heap of 4 GB, 10 GB for its segments, a disk of 30 GB of which it used 19, and its own best hit as the floor.
 
 - **Its load leaves more to do.** `622e13dd` had three segments of 1.6 million a minute later, and had settled after four. The newer build merges 12 flushes at a time, then parts of 650,000 to 880,000, and only then segments of 1.6 million. That is one more pass, and it was still merging after ten minutes: 371 s of CPU against 188, and 195 against 272 during the load. The small steps suit three copysets of 730,000, and should grow with a copyset that is several times as large. That is not built.
-- **With as many segments, its searches still took a tenth longer.** They ran beside merges, with little memory to spare. We did not trace it.
+- **With as many segments, its searches still took a tenth longer.** They ran beside merges, with little memory to spare, [in a pool that had no keeper](six-million-a-node.md#what-the-119-was).
 
 ## Not built
 
