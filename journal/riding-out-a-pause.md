@@ -51,3 +51,7 @@ With each simulated search standing for four, a copyset's job passes for large, 
 ## The rack's 111%
 
 The benchmark said that a stopped rack raised the shard searches of one second to 111%. The coordinators had asked for 101% in that second. The rack's nodes were stopped just before their counters were read, so their last second's work was credited to the second in which they woke. It now goes to the second that they left unanswered.
+
+## On the yardstick
+
+**The question.** The model has no real coordinator's machine, no packets and lighter tails. Do the slack and the ticks gain on real machines, and what do the remaining misses wait for? One machine cannot hold 27 leaves of 8 cores. Only the coordinators change between the two sides.
