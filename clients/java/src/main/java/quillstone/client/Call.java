@@ -96,6 +96,10 @@ final class Call {
     }
     armTimer(nowNanos);
     attempt(router.pick(tried, nowNanos), nowNanos);
+    int quiet = isRead() && !isProbe ? router.startEarlyProbe(nowNanos) : Router.NONE;
+    if (quiet != Router.NONE) {
+      sendProbe(quiet);
+    }
   }
 
   /** Excludes every coordinator but one. */
@@ -162,12 +166,16 @@ final class Call {
   private void probe(long nowNanos) {
     for (Attempt attempt : List.copyOf(out)) {
       if (router.startProbe(attempt.coordinator, nowNanos)) {
-        BitSet others = allBut(attempt.coordinator, pools.size());
-        var probe = new Call(PROBE, others, new CompletableFuture<>(), router, null, pools, timers);
-        probe.isProbe = true;
-        probe.start();
+        sendProbe(attempt.coordinator);
       }
     }
+  }
+
+  private void sendProbe(int coordinator) {
+    BitSet others = allBut(coordinator, pools.size());
+    var probe = new Call(PROBE, others, new CompletableFuture<>(), router, null, pools, timers);
+    probe.isProbe = true;
+    probe.start();
   }
 
   private void attempt(int coordinator, long nowNanos) {
@@ -459,8 +467,7 @@ final class Call {
 
     private void tellRouter(Response response, long nowNanos) {
       if (isProbe) {
-        router.heardFrom(coordinator, startNanos);
-        router.noteRoundTrip(nowNanos - startNanos);
+        router.answeredProbe(coordinator, startNanos, nowNanos);
         return;
       }
       router.answered(coordinator, startNanos, nowNanos);

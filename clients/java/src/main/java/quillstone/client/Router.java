@@ -46,6 +46,18 @@ final class Router {
   /** With each answer, so that a way that has grown longer is noticed within a few thousand. */
   private static final double QUICKEST_DRIFT = 1.001;
 
+  /**
+   * A coordinator's usual time follows its reads by steps of this size. A pause moves it little.
+   */
+  private static final double USUAL_STEP = 1.005;
+
+  // One whose usual time is over the mean by more than a tenth of that and the slack seems busier,
+  // up to so many times. See journal/sick-coordinators.md.
+  private static final double SLOW_SHARE = 0.1;
+  private static final double SLACK_NANOS = 20e6;
+  private static final double WEIGHT_PER_SHARE = 16;
+  private static final double MOST_WEIGHT = 8;
+
   private static final class Coordinator {
     /** When each unanswered attempt was sent, oldest first. */
     final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
@@ -57,6 +69,12 @@ final class Router {
 
     /** About how long its last few reads took. */
     long readNanos;
+
+    /** About the median of its last few hundred, or 0 before the first. */
+    double usualNanos;
+
+    /** How much of its quiet an answer to a probe has excused. */
+    long excusedNanos;
 
     boolean probed;
     long probedAtNanos;
@@ -72,10 +90,6 @@ final class Router {
     boolean isRefusing(long nowNanos) {
       return refusals(nowNanos) > NO_LONGER_REFUSING;
     }
-
-    long load(long nowNanos) {
-      return sentNanos.size() + Math.round(refusals(nowNanos));
-    }
   }
 
   private final Coordinator[] coordinators;
@@ -90,6 +104,9 @@ final class Router {
   private double quickestNanos = MAX_DELAY_NANOS;
 
   private long answers;
+  private double usualSumNanos;
+  private int timed;
+  private int watched;
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
     this.coordinators = new Coordinator[coordinatorCount];
@@ -157,7 +174,7 @@ final class Router {
   long untilSilentNanos(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
     return Math.max(
-        hedgeDelayNanos() / 2 - (nowNanos - coordinator.quietSinceNanos),
+        hedgeDelayNanos() / 2 + coordinator.excusedNanos - (nowNanos - coordinator.quietSinceNanos),
         untilOverdueNanos(coordinator, nowNanos));
   }
 
@@ -219,6 +236,36 @@ final class Router {
   }
 
   /**
+   * A coordinator that is halfway to a stall, which the caller must probe, or {@link #NONE}. Mostly
+   * its searches only wait for one data node together, and to hedge them all would add to that.
+   */
+  int startEarlyProbe(long nowNanos) {
+    watched = (watched + 1) % coordinators.length;
+    Coordinator coordinator = coordinators[watched];
+    long leftNanos = untilStalledNanos(watched, nowNanos);
+    if (!hedging
+        || coordinator.probed
+        || coordinator.excusedNanos > 0
+        || leftNanos <= 0
+        || leftNanos > hedgeDelayNanos() / 4) {
+      return NONE;
+    }
+    coordinator.probed = true;
+    coordinator.probedAtNanos = nowNanos;
+    return watched;
+  }
+
+  /** One that answers a probe before it counts as silent gets that time once more. */
+  void answeredProbe(int index, long sentNanos, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    if (coordinator.excusedNanos == 0 && !isSilent(index, nowNanos)) {
+      coordinator.excusedNanos = nowNanos - coordinator.quietSinceNanos;
+    }
+    heardFrom(index, sentNanos);
+    noteRoundTrip(nowNanos - sentNanos);
+  }
+
+  /**
    * The time until the coordinator counts as <i>stopped</i>, for having answered nothing since it
    * was probed. It is at most 0 if it does, and {@link Long#MAX_VALUE} if no probe is out.
    */
@@ -247,6 +294,7 @@ final class Router {
     Coordinator coordinator = coordinators[index];
     if (coordinator.sentNanos.isEmpty()) {
       coordinator.quietSinceNanos = nowNanos;
+      coordinator.excusedNanos = 0;
     }
     coordinator.sentNanos.add(nowNanos);
   }
@@ -255,6 +303,7 @@ final class Router {
     heardFrom(index, sentNanos);
     noteRoundTrip(nowNanos - sentNanos);
     coordinators[index].quietSinceNanos = nowNanos;
+    coordinators[index].excusedNanos = 0;
   }
 
   /** All that an answer to a probe shows: it is not stopped, though it may still be silent. */
@@ -293,6 +342,12 @@ final class Router {
     coordinators[index].readNanos +=
         (Math.min(nanos, MAX_DELAY_NANOS) - coordinators[index].readNanos) / 4;
     medianNanos *= nanos > medianNanos ? 1.02 : 1 / 1.02;
+    double before = coordinators[index].usualNanos;
+    double usual = before == 0 ? medianNanos : before;
+    usual *= nanos > usual ? USUAL_STEP : 1 / USUAL_STEP;
+    coordinators[index].usualNanos = usual;
+    usualSumNanos += usual - before;
+    timed += before == 0 ? 1 : 0;
   }
 
   /**
@@ -313,7 +368,17 @@ final class Router {
   }
 
   private int lessBusy(int a, int b, long nowNanos) {
-    return coordinators[b].load(nowNanos) < coordinators[a].load(nowNanos) ? b : a;
+    return load(coordinators[b], nowNanos) < load(coordinators[a], nowNanos) ? b : a;
+  }
+
+  /**
+   * A coordinator on a starved machine misses far more often than its slowness alone would show.
+   */
+  private double load(Coordinator coordinator, long nowNanos) {
+    double meanNanos = usualSumNanos / Math.max(1, timed);
+    double over = (coordinator.usualNanos - meanNanos) / (meanNanos + SLACK_NANOS) - SLOW_SHARE;
+    double weight = Math.clamp(1 + WEIGHT_PER_SHARE * over, 1, MOST_WEIGHT);
+    return weight * coordinator.sentNanos.size() + Math.round(coordinator.refusals(nowNanos));
   }
 
   private int laterHeard(int a, int b, long nowNanos) {
