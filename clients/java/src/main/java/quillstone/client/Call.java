@@ -290,6 +290,9 @@ final class Call {
       }
       return;
     }
+    if (out.stream().allMatch(attempt -> attempt.excusedNanos(nowNanos) > 0)) {
+      return;
+    }
     boolean overloaded = throttle != null && throttle.isOn(nowNanos);
     int target =
         mayTryAgain(nowNanos) && !overloaded ? router.pickHedge(tried, nowNanos) : Router.NONE;
@@ -379,7 +382,12 @@ final class Call {
           Math.min(
               Math.max(untilSlowNanos, router.untilSilentNanos(coordinator, nowNanos)),
               router.untilStalledNanos(coordinator, nowNanos));
+      untilNanos = Math.max(untilNanos, excusedNanos(nowNanos));
       return Math.max(untilNanos, Router.MIN_DELAY_NANOS - (nowNanos - startNanos));
+    }
+
+    long excusedNanos(long nowNanos) {
+      return router.excusedNanos(coordinator, Call.this.elapsedNanos(nowNanos), nowNanos);
     }
 
     @Override

@@ -46,22 +46,14 @@ final class Router {
   /** With each answer, so that a way that has grown longer is noticed within a few thousand. */
   private static final double QUICKEST_DRIFT = 1.001;
 
-  /**
-   * A coordinator's usual time follows its reads by steps of this size. A pause moves it little.
-   */
-  private static final double USUAL_STEP = 1.005;
-
-  // One whose usual time is over the mean by more than a tenth of that and the slack seems busier,
-  // up to so many times. See journal/sick-coordinators.md.
-  private static final double SLOW_SHARE = 0.1;
-  private static final double SLACK_NANOS = 20e6;
-  private static final double WEIGHT_PER_SHARE = 16;
-  private static final double MOST_WEIGHT = 8;
+  /** An older read has no time to wait and see. */
+  private static final long EXCUSED_AGE_NANOS = 120_000_000;
 
   private static final class Coordinator {
     /** When each unanswered attempt was sent, oldest first. */
     final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
 
+    final Paces.Pace pace;
     long quietSinceNanos;
 
     /** The place of its last answer among all coordinators' answers, or 0 if it has given none. */
@@ -69,9 +61,6 @@ final class Router {
 
     /** About how long its last few reads took. */
     long readNanos;
-
-    /** About the median of its last few hundred, or 0 before the first. */
-    double usualNanos;
 
     /** How much of its quiet an answer to a probe has excused. */
     long excusedNanos;
@@ -83,12 +72,20 @@ final class Router {
     double refusals;
     long refusedAtNanos;
 
+    Coordinator(Paces.Pace pace) {
+      this.pace = pace;
+    }
+
     double refusals(long nowNanos) {
       return refusals == 0 ? 0 : refusals * Math.exp((refusedAtNanos - nowNanos) / REFUSAL_NANOS);
     }
 
     boolean isRefusing(long nowNanos) {
       return refusals(nowNanos) > NO_LONGER_REFUSING;
+    }
+
+    double load(long nowNanos) {
+      return pace.weight() * sentNanos.size() + Math.round(refusals(nowNanos));
     }
   }
 
@@ -104,13 +101,12 @@ final class Router {
   private double quickestNanos = MAX_DELAY_NANOS;
 
   private long answers;
-  private double usualSumNanos;
-  private int timed;
   private int watched;
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
     this.coordinators = new Coordinator[coordinatorCount];
-    Arrays.setAll(coordinators, _ -> new Coordinator());
+    var paces = new Paces();
+    Arrays.setAll(coordinators, _ -> new Coordinator(paces.new Pace()));
     this.hedging = hedging && coordinatorCount > 1;
     this.random = random;
   }
@@ -174,7 +170,7 @@ final class Router {
   long untilSilentNanos(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
     return Math.max(
-        hedgeDelayNanos() / 2 + coordinator.excusedNanos - (nowNanos - coordinator.quietSinceNanos),
+        hedgeDelayNanos() / 2 - (nowNanos - coordinator.quietSinceNanos),
         untilOverdueNanos(coordinator, nowNanos));
   }
 
@@ -253,6 +249,15 @@ final class Router {
     coordinator.probed = true;
     coordinator.probedAtNanos = nowNanos;
     return watched;
+  }
+
+  /** For how much longer a read of this age should wait for the coordinator, silent or not. */
+  long excusedNanos(int index, long ageNanos, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    long endNanos = coordinator.quietSinceNanos + coordinator.excusedNanos + hedgeDelayNanos() / 2;
+    return coordinator.excusedNanos == 0
+        ? 0
+        : Math.min(endNanos - nowNanos, EXCUSED_AGE_NANOS - ageNanos);
   }
 
   /** One that answers a probe before it counts as silent gets that time once more. */
@@ -342,12 +347,7 @@ final class Router {
     coordinators[index].readNanos +=
         (Math.min(nanos, MAX_DELAY_NANOS) - coordinators[index].readNanos) / 4;
     medianNanos *= nanos > medianNanos ? 1.02 : 1 / 1.02;
-    double before = coordinators[index].usualNanos;
-    double usual = before == 0 ? medianNanos : before;
-    usual *= nanos > usual ? USUAL_STEP : 1 / USUAL_STEP;
-    coordinators[index].usualNanos = usual;
-    usualSumNanos += usual - before;
-    timed += before == 0 ? 1 : 0;
+    coordinators[index].pace.note(nanos, medianNanos);
   }
 
   /**
@@ -368,17 +368,7 @@ final class Router {
   }
 
   private int lessBusy(int a, int b, long nowNanos) {
-    return load(coordinators[b], nowNanos) < load(coordinators[a], nowNanos) ? b : a;
-  }
-
-  /**
-   * A coordinator on a starved machine misses far more often than its slowness alone would show.
-   */
-  private double load(Coordinator coordinator, long nowNanos) {
-    double meanNanos = usualSumNanos / Math.max(1, timed);
-    double over = (coordinator.usualNanos - meanNanos) / (meanNanos + SLACK_NANOS) - SLOW_SHARE;
-    double weight = Math.clamp(1 + WEIGHT_PER_SHARE * over, 1, MOST_WEIGHT);
-    return weight * coordinator.sentNanos.size() + Math.round(coordinator.refusals(nowNanos));
+    return coordinators[b].load(nowNanos) < coordinators[a].load(nowNanos) ? b : a;
   }
 
   private int laterHeard(int a, int b, long nowNanos) {

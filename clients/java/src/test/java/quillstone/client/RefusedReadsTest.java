@@ -19,6 +19,11 @@ class RefusedReadsTest {
   }
 
   @Test
+  void starvedCoordinatorsGetFewSearches() {
+    assertThat(SimulatedReads.withStarved(1.8).refused()).isLessThan(SEARCHES / 1_000);
+  }
+
+  @Test
   void aFullClusterIsNotAskedTwice() {
     Outcome outcome = SimulatedReads.withFull(12);
 

@@ -23,6 +23,7 @@ final class SimulatedReads {
   private static final long MILLIS = 1_000_000;
   private static final long DEADLINE_NANOS = 250 * MILLIS;
   private static final long PAUSE_NANOS = 400 * MILLIS;
+  private static final long HELD_NANOS = 55 * MILLIS;
   private static final long PAUSE_EVERY_NANOS = 2_000 * MILLIS;
   private static final Request SEARCH = Request.read("/_search");
   private static final Response ANSWER = new Response(200, new byte[0]);
@@ -36,7 +37,9 @@ final class SimulatedReads {
     PAUSE,
     /** A second one pauses up to 100 ms after the first, perhaps with its hedges. */
     TWO_PAUSES,
-    ANSWERS_ONLY_PROBES
+    ANSWERS_ONLY_PROBES,
+    /** In place of that, its searches wait up to 55 ms for one data node, ten times a second. */
+    HELD_UP
   }
 
   /** The attempts after each search's first, and the answers that took over 250 ms or were 429. */
@@ -75,6 +78,14 @@ final class SimulatedReads {
   static Outcome withFull(int coordinators) {
     var reads = new SimulatedReads(12, 65, 55, Fault.NONE);
     reads.coordinators.subList(0, coordinators).forEach(each -> each.full = true);
+    return reads.run();
+  }
+
+  /** Ten coordinators, of which the first two take so many times as long. */
+  static Outcome withStarved(double slowness) {
+    var reads = new SimulatedReads(10, 500, 70, Fault.NONE);
+    reads.keepsDeadline = true;
+    reads.coordinators.subList(0, 2).forEach(each -> each.slowness = slowness);
     return reads.run();
   }
 
@@ -117,6 +128,11 @@ final class SimulatedReads {
 
   private void pause() {
     int first = faults.nextInt(coordinators.size());
+    if (fault == Fault.HELD_UP) {
+      coordinators.get(first).wakesNanos = clock.nanoTime() + HELD_NANOS;
+      after(PAUSE_EVERY_NANOS / 20, this::pause);
+      return;
+    }
     coordinators.get(first).pause();
     if (fault == Fault.TWO_PAUSES) {
       Coordinator second = coordinators.get((first + 1) % coordinators.size());
@@ -132,6 +148,7 @@ final class SimulatedReads {
   private final class Coordinator implements Transport {
     private long wakesNanos;
     private boolean full;
+    private double slowness = 1;
 
     void pause() {
       wakesNanos = clock.nanoTime() + PAUSE_NANOS;
@@ -145,7 +162,7 @@ final class SimulatedReads {
           after(MILLIS, () -> exchange.answered(REFUSAL));
           return;
         }
-        long nanos = (long) (medianNanos * Math.exp(0.25 * random.nextGaussian()));
+        long nanos = (long) (slowness * medianNanos * Math.exp(0.25 * random.nextGaussian()));
         long leftNanos = DEADLINE_NANOS - exchange.elapsedNanos() - 5 * MILLIS;
         long cutoffNanos = (leftNanos < 25 * MILLIS ? DEADLINE_NANOS : leftNanos) * 4 / 5;
         if (!keepsDeadline || nanos <= cutoffNanos) {
@@ -155,7 +172,7 @@ final class SimulatedReads {
         } else {
           after(cutoffNanos, () -> answerOnceAwake(exchange, UNCOVERED));
         }
-      } else if (fault == Fault.ANSWERS_ONLY_PROBES) {
+      } else if (fault == Fault.ANSWERS_ONLY_PROBES || fault == Fault.HELD_UP) {
         after(MILLIS, () -> exchange.answered(ANSWER));
       } else {
         after(MILLIS, () -> answerOnceAwake(exchange, ANSWER));

@@ -37,6 +37,14 @@ class StrandedReadsTest {
   }
 
   @Test
+  void aCoordinatorWhoseSearchesAreBrieflyHeldUpIsNotTakenForPaused() {
+    Outcome outcome = SimulatedReads.run(10, 500, 70, Fault.HELD_UP);
+
+    assertThat(outcome.repeats()).isLessThan(SEARCHES * 3 / 100);
+    assertThat(outcome.late()).isZero();
+  }
+
+  @Test
   void aFastClusterIsHedgedOnlyForPauses() {
     assertThat(SimulatedReads.run(3, 1_000, 5, Fault.NONE)).isEqualTo(new Outcome(0, 0, 0));
     assertThat(SimulatedReads.run(3, 1_000, 5, Fault.TWO_PAUSES).late()).isZero();
