@@ -81,3 +81,7 @@ Each data machine ran a loader and a coordinator for the load, and was then rest
 | Stolen | 0.29 | 0.21 |
 
 **Wrong guess: that [outrunning a replica](outrunning-a-replica.md) frees a load.** It took 24 minutes, against 18 before, when a starved machine was replaced. The cluster was half idle. The machine that lost 60% of its time shared a shard with one that lost 38%, so only one of them could be left behind. The starved one was behind whenever we looked, and indexed about 3,600 documents a second, so even alone it would have needed about as long to catch up. Only moving shards off it, or a cheaper put, would help.
+
+## With slack, huge pages and a quicker load
+
+**The question.** A rewritten segment now stays in huge pages, a load outruns a starved replica in each copyset, and the window and the client ride out more. Does the tenth hold 10,000 a second, which would put the archive at 10,000 cores? No smaller cluster has 6 million documents a node together with the floor of a hundred shards.

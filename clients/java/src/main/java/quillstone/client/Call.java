@@ -479,6 +479,11 @@ final class Call {
         return;
       }
       router.answered(coordinator, startNanos, nowNanos);
+      if (isRead() && !result.isDone()) {
+        boolean refused =
+            response.status() == TOO_MANY_REQUESTS || response.status() == UNAVAILABLE;
+        router.judgeRead(coordinator, !refused, nowNanos - startNanos, nowNanos);
+      }
       if (isRead() && response.ok()) {
         router.readTook(coordinator, nowNanos - startNanos);
       }

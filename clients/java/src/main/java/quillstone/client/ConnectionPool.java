@@ -51,6 +51,9 @@ final class ConnectionPool implements Transport {
    */
   static final int MAX_HANDSHAKES = 8;
 
+  /** A plain one costs less, but a thread that is behind would still open one for each request. */
+  static final int MAX_PLAIN_HANDSHAKES = 32;
+
   /** Past this, a request fails at once, unsent. */
   private static final int MAX_WAITING = 16_384;
 
@@ -126,7 +129,8 @@ final class ConnectionPool implements Transport {
   }
 
   private boolean mayOpen() {
-    return busy.size() < maxConnections && handshaking.size() < MAX_HANDSHAKES;
+    return busy.size() < maxConnections
+        && handshaking.size() < (tls == null ? MAX_PLAIN_HANDSHAKES : MAX_HANDSHAKES);
   }
 
   private void sendNextWaiting() {
@@ -164,9 +168,7 @@ final class ConnectionPool implements Transport {
 
     void open(Exchange first) {
       take(first);
-      if (tls != null) {
-        handshaking.add(this);
-      }
+      handshaking.add(this);
       var _ = host.resolve().whenCompleteAsync(this::resolved, ConnectionPool.this::later);
     }
 
@@ -187,9 +189,15 @@ final class ConnectionPool implements Transport {
               // If no socket could be made, as when files run out, this is not the client's thread.
               later(() -> fail(done.cause()));
             } else if (tls == null) {
-              write();
+              opened();
             }
           });
+    }
+
+    private void opened() {
+      handshaking.remove(this);
+      write();
+      sendNextWaiting();
     }
 
     void write() {
@@ -237,9 +245,7 @@ final class ConnectionPool implements Transport {
         if (!handshake.isSuccess()) {
           fail(handshake.cause());
         } else if (host.isCheckedByTls() || host.isNamedBy(session)) {
-          handshaking.remove(this);
-          write();
-          sendNextWaiting();
+          opened();
         } else {
           fail("its certificate does not name " + host.name());
         }

@@ -53,7 +53,7 @@ final class Router {
     /** When each unanswered attempt was sent, oldest first. */
     final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
 
-    final Paces.Pace pace;
+    final Troubles.Account troubles;
     long quietSinceNanos;
 
     /** The place of its last answer among all coordinators' answers, or 0 if it has given none. */
@@ -72,8 +72,8 @@ final class Router {
     double refusals;
     long refusedAtNanos;
 
-    Coordinator(Paces.Pace pace) {
-      this.pace = pace;
+    Coordinator(Troubles.Account troubles) {
+      this.troubles = troubles;
     }
 
     double refusals(long nowNanos) {
@@ -85,7 +85,7 @@ final class Router {
     }
 
     double load(long nowNanos) {
-      return pace.weight() * sentNanos.size() + Math.round(refusals(nowNanos));
+      return troubles.weight() * sentNanos.size() + Math.round(refusals(nowNanos));
     }
   }
 
@@ -105,8 +105,8 @@ final class Router {
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
     this.coordinators = new Coordinator[coordinatorCount];
-    var paces = new Paces();
-    Arrays.setAll(coordinators, _ -> new Coordinator(paces.new Pace()));
+    var troubles = new Troubles();
+    Arrays.setAll(coordinators, _ -> new Coordinator(troubles.new Account()));
     this.hedging = hedging && coordinatorCount > 1;
     this.random = random;
   }
@@ -324,6 +324,12 @@ final class Router {
     quickestNanos = Math.max(1, Math.min((double) nanos, quickestNanos * QUICKEST_DRIFT));
   }
 
+  /** Hears of a read whose caller still waited for it. Those of a pause have gone elsewhere. */
+  void judgeRead(int index, boolean ok, long tookNanos, long nowNanos) {
+    boolean slow = tookNanos > Math.max(MAX_DELAY_NANOS, 2 * medianNanos);
+    coordinators[index].troubles.note(!ok || slow, nowNanos);
+  }
+
   void refusedRead(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
     coordinator.refusals = coordinator.refusals(nowNanos) + 1;
@@ -347,7 +353,6 @@ final class Router {
     coordinators[index].readNanos +=
         (Math.min(nanos, MAX_DELAY_NANOS) - coordinators[index].readNanos) / 4;
     medianNanos *= nanos > medianNanos ? 1.02 : 1 / 1.02;
-    coordinators[index].pace.note(nanos, medianNanos);
   }
 
   /**

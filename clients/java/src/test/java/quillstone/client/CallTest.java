@@ -169,6 +169,23 @@ class CallTest {
     }
   }
 
+  @Test
+  void aThreadThatIsBehindOpensOnlyAFewPlainConnectionsAtOnce() throws Exception {
+    try (var silent = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      ConnectionPool pool = poolOf("http", silent);
+      var waiting =
+          loop.submit(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  read(router, List.of(pool));
+                }
+                return pool.waiting();
+              });
+
+      assertThat(waiting.get(30, SECONDS)).isEqualTo(100 - ConnectionPool.MAX_PLAIN_HANDSHAKES);
+    }
+  }
+
   private ConnectionPool poolOf(String scheme, ServerSocket server) {
     var address = URI.create(scheme + "://127.0.0.1:" + server.getLocalPort());
     var sockets = new Bootstrap().group(loop).channel(NioSocketChannel.class);

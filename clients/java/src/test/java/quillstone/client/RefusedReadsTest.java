@@ -20,7 +20,7 @@ class RefusedReadsTest {
 
   @Test
   void starvedCoordinatorsGetFewSearches() {
-    assertThat(SimulatedReads.withStarved(1.8).refused()).isLessThan(SEARCHES / 1_000);
+    assertThat(SimulatedReads.withStarved(0.3).refused()).isLessThan(SEARCHES / 1_500);
   }
 
   @Test

@@ -81,11 +81,11 @@ final class SimulatedReads {
     return reads.run();
   }
 
-  /** Ten coordinators, of which the first two take so many times as long. */
-  static Outcome withStarved(double slowness) {
+  /** Ten coordinators, of which the first two take twice as long over this share of searches. */
+  static Outcome withStarved(double share) {
     var reads = new SimulatedReads(10, 500, 70, Fault.NONE);
     reads.keepsDeadline = true;
-    reads.coordinators.subList(0, 2).forEach(each -> each.slowness = slowness);
+    reads.coordinators.subList(0, 2).forEach(each -> each.starvedShare = share);
     return reads.run();
   }
 
@@ -148,7 +148,7 @@ final class SimulatedReads {
   private final class Coordinator implements Transport {
     private long wakesNanos;
     private boolean full;
-    private double slowness = 1;
+    private double starvedShare;
 
     void pause() {
       wakesNanos = clock.nanoTime() + PAUSE_NANOS;
@@ -162,6 +162,7 @@ final class SimulatedReads {
           after(MILLIS, () -> exchange.answered(REFUSAL));
           return;
         }
+        int slowness = starvedShare > 0 && random.nextDouble() < starvedShare ? 2 : 1;
         long nanos = (long) (slowness * medianNanos * Math.exp(0.25 * random.nextGaussian()));
         long leftNanos = DEADLINE_NANOS - exchange.elapsedNanos() - 5 * MILLIS;
         long cutoffNanos = (leftNanos < 25 * MILLIS ? DEADLINE_NANOS : leftNanos) * 4 / 5;
