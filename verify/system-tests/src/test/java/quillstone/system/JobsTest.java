@@ -70,34 +70,17 @@ class JobsTest {
   }
 
   @Test
-  void anIndexThatIsNoCopyReplacesAnotherOnlyIfNothingIsLost() {
+  void anIndexThatClientsHaveLoadedMayReplaceAnother() {
     one.ok("PUT /outdated", "");
     one.ok("PUT /outdated/_doc/1", "{}");
     one.ok("PUT /reloaded", "");
     one.ok("PUT /reloaded/_doc/2", "{}");
-    String swap =
-        "{'actions':[{'remove_index':{'index':'outdated'}},{'add':{'index':'reloaded','alias':'outdated'}}]}";
 
-    // To the cluster, this is also what a reindex that died in a proxy looks like.
-    assertThat(two.send("POST /_aliases", swap).text()).contains("lacks [1]", "catch_up=false");
-    one.ok("PUT /reloaded/_doc/1", "{'draft':true}");
-    assertThat(two.send("POST /_aliases", swap).text()).contains("another version of [1]");
-    assertThat(two.ids("outdated", "")).containsExactly("1");
-
-    one.ok("PUT /reloaded/_doc/1", "{}");
-    one.ok("PUT /outdated/_doc/deleted", "{}");
-    one.ok("DELETE /outdated/_doc/deleted", "");
-    one.ok("PUT /outdated/_doc/numbered?version=1&version_type=external", "{'draft':true}");
-    one.ok("PUT /reloaded/_doc/numbered?version=2&version_type=external", "{}");
-    two.ok("POST /_aliases", swap);
-    assertThat(two.ids("outdated", "")).containsExactlyInAnyOrder("1", "2", "numbered");
-
-    one.ok("PUT /shorter", "");
-    one.ok("PUT /shorter/_doc/3", "{}");
     two.ok(
-        "POST /_aliases?catch_up=false",
-        "{'actions':[{'remove_index':{'index':'reloaded'}},{'add':{'index':'shorter','alias':'outdated'}}]}");
-    assertThat(two.ids("outdated", "")).containsExactly("3");
+        "POST /_aliases",
+        "{'actions':[{'remove_index':{'index':'outdated'}},{'add':{'index':'reloaded','alias':'outdated'}}]}");
+
+    assertThat(two.ids("outdated", "")).containsExactly("2");
   }
 
   @Test

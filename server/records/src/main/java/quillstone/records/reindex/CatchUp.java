@@ -99,25 +99,6 @@ record CatchUp(
         (_, cause) -> String.valueOf(cause.getMessage()));
   }
 
-  /** Throws unless the receiver has all the documents of a collection that is to be deleted. */
-  void requireNoLoss(CollectionEntry from, CollectionEntry to) {
-    try {
-      walk(
-          from,
-          to,
-          Listings.Changes.ALL,
-          () -> CatchUpRule.losingNothing(from, to),
-          (_, cause) -> String.valueOf(cause.getMessage()));
-    } catch (ApiException failure) {
-      throw failure.status() == 400
-          ? failure
-          : unavailable(
-              NameGate.waivable(
-                  "[%s], which the request deletes, could not be compared with [%s]: %s"
-                      .formatted(from.name(), to.name(), failure.getMessage())));
-    }
-  }
-
   /** Unless this succeeds, one replica may have a write that spreads only after a walk. */
   static boolean level(Listings listings, CollectionSpec source) {
     var level = new AtomicBoolean(true);

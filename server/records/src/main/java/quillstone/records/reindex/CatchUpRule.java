@@ -65,26 +65,6 @@ record CatchUpRule(
     return copies.supersedes(edge.target(), edge.source()) ? Leader.TARGET : Leader.UNKNOWN;
   }
 
-  /** For the documents of an index that is to be deleted in favour of one that is no copy of it. */
-  static DocumentCopier.Rule losingNothing(CollectionEntry from, CollectionEntry to) {
-    return (original, held) -> {
-      boolean superseded =
-          held.version().takenDown()
-              || (original.version().isNumbered()
-                  && held.version().external() > original.version().external());
-      if (original.action() == Action.PUT && !superseded && !original.hasDocumentOf(held)) {
-        throw lack(
-            "the request deletes [%s], of which no reindex into [%s] is on record, and that %s [%s]: reindex first, unless you mean to drop what differs"
-                .formatted(
-                    from.name(),
-                    to.name(),
-                    held.action() == Action.PUT ? "has another version of" : "lacks",
-                    original.key().id()));
-      }
-      return null;
-    };
-  }
-
   /** For the documents of an index that is to get the other's name, and may be its copy. */
   static DocumentCopier.Rule sharingNoId(String name, CollectionEntry to) {
     return (held, original) -> {

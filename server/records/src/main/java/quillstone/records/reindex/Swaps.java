@@ -112,14 +112,10 @@ public record Swaps(
         var catchUp =
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
         gate.unrecorded().forEach(catchUp::requireUnrelated);
+        gate.replacements().forEach(this::requireFilled);
         if (gate.dropsUncopied()) {
           unheard.ruleOut();
         }
-        gate.replacements().stream()
-            .map(move -> List.of(entryOf(move.from()), entryOf(move.to())))
-            .distinct()
-            .forEach(
-                pair -> requireReplaceable(pair.getFirst(), pair.getLast(), separate, catchUp));
         for (Map<Copy, Step> round : needed) {
           int done = watched.size();
           round.forEach(this::watch);
@@ -136,29 +132,18 @@ public record Swaps(
       }
     }
 
-    private CollectionEntry entryOf(int id) {
-      CollectionEntry entry = collections.catalog().ownerOf(id);
-      if (entry == null) {
+    /** A reindex may have ended before it was on record, as when its coordinator died at once. */
+    private void requireFilled(NameGate.Succession move) {
+      CollectionEntry from = collections.catalog().ownerOf(move.from());
+      CollectionEntry to = collections.catalog().ownerOf(move.to());
+      if (from == null || to == null) {
         throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
       }
-      return entry;
-    }
-
-    /**
-     * A reindex may have died before any node heard of it, as in a proxy.
-     *
-     * @param separate whether the caller says that the two are unrelated
-     */
-    private void requireReplaceable(
-        CollectionEntry from, CollectionEntry to, boolean separate, CatchUp catchUp) {
       if ((!to.isOpen() || isEmpty(to)) && mayHaveDocuments(from)) {
         throw ApiException.badRequest(
             NameGate.waivable(
                 "[%s] is empty, and would take the place of [%s], which the request deletes: reindex into it first"
                     .formatted(to.name(), from.name())));
-      }
-      if (!separate && to.isOpen()) {
-        catchUp.requireNoLoss(from, to);
       }
     }
 
