@@ -55,3 +55,5 @@ The benchmark said that a stopped rack raised the shard searches of one second t
 ## On the yardstick
 
 **The question.** The model has no real coordinator's machine, no packets and lighter tails. Do the slack and the ticks gain on real machines, and what do the remaining misses wait for? One machine cannot hold 27 leaves of 8 cores. Only the coordinators change between the two sides.
+
+With only the coordinators changed, 99.71% were good where 99.43% had been, and the median fell from 90 to 74 ms. Refusals fell to a third. The misses that were left [came from sick coordinators](sick-coordinators.md#on-the-yardstick).

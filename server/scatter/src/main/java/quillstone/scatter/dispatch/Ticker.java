@@ -52,7 +52,7 @@ final class Ticker {
     return Math.max(intervalNanos, beat.periodNanos() / 2);
   }
 
-  /** A tick that waits this long for its queries' evidence and pilots spares them the next. */
+  /** A tick that waits this long for its queries' evidence spares them the next. */
   long holdNanos() {
     return Math.max(intervalNanos / 2, beat.periodNanos() * 3 / 4);
   }
