@@ -14,7 +14,8 @@
 | They give no credit. | `SMALL` seed 800756 then gave a 500 with one bad node. The two sound replicas had seen so many writes of the id that they no longer recalled the claim. |
 | They count if both nodes still have their boot numbers. | Not built. A copy can be found damaged without a restart. |
 | A witness's word stands only if it also helps to settle the write, and has served since the claim. | Safe, but 6 of 20,000 seeds gave a 500 with one bad node. A witness had restarted, or lost its seat in a move. |
-| **The word of two stands if one of them so helps to settle it, and no other replica then names a rival.** | Chosen |
+| The word of two stands if one of them so helps, and no other replica then names a rival. | 3 of 20,000 seeds of `CONDITIONS` gave a 500. A later ballot had kept both from showing that they remembered. |
+| **The same, but it is enough that the one has not restarted.** | Chosen |
 
 ## What is open
 

@@ -26,6 +26,8 @@ There are 125 patches. Each was caught when it was written or last rewritten, ma
 
 Fresh seeds found three wrong answers, which [that entry](../exact-existence.md#what-the-simulation-found) lists: two in 2,000 of `OVERRIDE`, one in 10,000 of `CONDITIONS` and one in 10,000 of `SMALL`. `bin/test` runs too few to meet such.
 
+`CONDITIONS` seed 911235 gives a 500 while one node restarts ten times, and did so before these fixes. That answer is true, and its cause was not traced.
+
 Five mutants had outlived their tests, since newer rules had come to back theirs up. Four of those rules stand alone while a node of release 0.5 is in the cluster, which no seed had simulated. The scale `UPGRADE` now does.
 
 | mutant | caught by |

@@ -7,9 +7,11 @@ import static quillstone.control.shards.Group.REPLICAS;
 import static quillstone.replication.message.Request.ExistenceClaim.LONGEST_PAUSE_NANOS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
@@ -214,8 +216,14 @@ final class Claimant {
    * with unbroken memory cannot have cleared one, and may only have dropped the claims.
    *
    * @param remembering those that have stored it, and have served since its claim
+   * @param running those that have stored it, and have not restarted since. A later ballot may keep
+   *     one from showing that it remembers
    */
-  void stored(Set<NodeId> remembering, Map<NodeId, Overtaken> overtaken, boolean settled) {
+  void stored(
+      Set<NodeId> remembering,
+      Supplier<List<NodeId>> running,
+      Map<NodeId, Overtaken> overtaken,
+      boolean settled) {
     if (credit == Credit.EARNED) {
       return;
     }
@@ -234,7 +242,10 @@ final class Claimant {
           report.getValue().hasRival() && !(witnesses.contains(node) && remembering.contains(node));
     }
     List<Overtaken> reports = List.copyOf(overtaken.values());
-    if (present >= MAJORITY || (present > 0 && witnesses.size() >= MAJORITY && !disputed)) {
+    if (present >= MAJORITY
+        || (witnesses.size() >= MAJORITY
+            && !disputed
+            && !Collections.disjoint(witnesses, running.get()))) {
       credit = settled ? Credit.EARNED : Credit.UNCONFIRMED;
     } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
       credit = Credit.UNCONFIRMED;

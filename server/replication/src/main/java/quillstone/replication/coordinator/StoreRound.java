@@ -338,7 +338,11 @@ final class StoreRound implements Exchanges.Listener {
     Claimant claimant = item.own ? item.operation.claimant() : null;
     if (claimant != null) {
       Stamp stamp = item.change.version().stamp();
-      claimant.stored(remembering(stamp), overtaken.getOrDefault(stamp, Map.of()), settled);
+      claimant.stored(
+          remembering(stamp),
+          () -> notRestartedSince(stamp),
+          overtaken.getOrDefault(stamp, Map.of()),
+          settled);
     }
     return claimant;
   }
@@ -351,6 +355,13 @@ final class StoreRound implements Exchanges.Listener {
     var nodes = new HashSet<>(stored.keySet());
     nodes.removeAll(unconfirmedBy.getOrDefault(stamp, Set.of()));
     return nodes;
+  }
+
+  private List<NodeId> notRestartedSince(Stamp stamp) {
+    return batch.group().seats().stream()
+        .filter(seat -> seat.boot() <= stamp.view() && stored.containsKey(seat.node()))
+        .map(Seat::node)
+        .toList();
   }
 
   private List<Reply.Overtaken> reportsOn(Item item) {
