@@ -23,8 +23,8 @@ final class GrowingPostings extends ListPostings {
   private final int start;
   private final int[] repeats;
 
-  GrowingPostings(int[] page, int start, int size, int maxImpact, int[] repeats) {
-    super(size, maxImpact);
+  GrowingPostings(int[] page, int start, int size, int maxImpact, int docs, int[] repeats) {
+    super(size, maxImpact, docs);
     this.page = page;
     this.start = start;
     this.repeats = repeats;
@@ -129,7 +129,8 @@ final class GrowingPostings extends ListPostings {
     for (int i = 0; i < list.length; i += STRIDE) {
       maxImpact = Math.max(maxImpact, impactOf(list[i]));
     }
-    return new GrowingPostings(list, 0, list.length / STRIDE, maxImpact, repeats);
+    int docs = docOf(list[list.length - STRIDE]) + 1;
+    return new GrowingPostings(list, 0, list.length / STRIDE, maxImpact, docs, repeats);
   }
 
   private static int slot(int rank) {
