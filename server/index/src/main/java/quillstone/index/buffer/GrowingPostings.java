@@ -23,8 +23,8 @@ final class GrowingPostings extends ListPostings {
   private final int start;
   private final int[] repeats;
 
-  GrowingPostings(int[] page, int start, int size, int maxImpact, int docs, int[] repeats) {
-    super(size, maxImpact, docs);
+  GrowingPostings(int[] page, int start, int size, int maxImpact, int[] repeats) {
+    super(size, maxImpact);
     this.page = page;
     this.start = start;
     this.repeats = repeats;
@@ -129,8 +129,7 @@ final class GrowingPostings extends ListPostings {
     for (int i = 0; i < list.length; i += STRIDE) {
       maxImpact = Math.max(maxImpact, impactOf(list[i]));
     }
-    int docs = docOf(list[list.length - STRIDE]) + 1;
-    return new GrowingPostings(list, 0, list.length / STRIDE, maxImpact, docs, repeats);
+    return new GrowingPostings(list, 0, list.length / STRIDE, maxImpact, repeats);
   }
 
   private static int slot(int rank) {

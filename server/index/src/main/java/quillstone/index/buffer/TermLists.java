@@ -110,7 +110,7 @@ final class TermLists implements PostingsBuffer {
       while (mayHaveGrown && ListPostings.docOf(page[start + STRIDE * (size - 1)]) >= docs) {
         size--;
       }
-      return new GrowingPostings(page, start, size, maxImpactOf(state), docs, repeats);
+      return new GrowingPostings(page, start, size, maxImpactOf(state), repeats);
     }
 
     @Override

@@ -27,7 +27,7 @@ final class WrittenListPostings extends ListPostings implements WrittenPostings 
   private final long offset;
 
   WrittenListPostings(FieldData field, TermEntry term) {
-    super(term.size(), term.maxImpact(), field.documents());
+    super(term.size(), term.maxImpact());
     this.field = field;
     this.term = term;
     section = field.section();

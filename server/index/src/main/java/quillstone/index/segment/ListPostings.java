@@ -7,19 +7,13 @@ public abstract class ListPostings extends Postings {
   /** Searching for a document costs as much as stepping over this many entries. */
   private static final int SEARCH_COST = 8;
 
-  /** A list of up to so many is bisected with no branch on what it holds. */
-  private static final int MAX_BISECTED = 32;
-
   private final int size;
   private final int maxImpact;
-  private final int documents;
 
   /** Where the last search ended. */
   private int cursor;
 
-  /** All its postings are among the first so many documents. */
-  protected ListPostings(int size, int maxImpact, int documents) {
-    this.documents = documents;
+  protected ListPostings(int size, int maxImpact) {
     this.size = size;
     this.maxImpact = maxImpact;
   }
@@ -151,27 +145,17 @@ public abstract class ListPostings extends Postings {
     }
   }
 
-  /** The rank of the first posting at or after the document. */
+  /**
+   * The rank of the first posting at or after the document. It gallops from the last one, or else
+   * from where it would be if the postings were evenly spread.
+   */
   private int seek(int doc) {
-    if (doc == 0 || doc >= documents) {
+    int last = docOf(entry(size - 1));
+    if (doc == 0 || doc > last) {
       cursor = doc == 0 ? 0 : size;
-    } else {
-      cursor = size <= MAX_BISECTED ? bisect(doc) : gallop(doc);
+      return cursor;
     }
-    return cursor;
-  }
-
-  private int bisect(int doc) {
-    int rank = 0;
-    for (int left = size; left > 0; left /= 2) {
-      rank += ((left + 1) / 2) & ((docOf(entry(rank + left / 2)) - doc) >> 31);
-    }
-    return rank;
-  }
-
-  /** It starts from the last rank, or from where the document would be in an even spread. */
-  private int gallop(int doc) {
-    int guess = (int) ((size - 1) * (doc / (float) documents));
+    int guess = (int) ((size - 1) * (doc / (float) last));
     int low = (long) (guess - cursor) * (guess - cursor) > size ? Math.min(guess, size) : cursor;
     int high = low;
     for (int step = 1; high < size && docOf(entry(high)) < doc; step *= 2) {
@@ -190,6 +174,7 @@ public abstract class ListPostings extends Postings {
         high = middle;
       }
     }
+    cursor = low;
     return low;
   }
 }

@@ -110,11 +110,7 @@ final class Clients {
             .doubles(3)
             .<Query>mapToObj(u -> new Query.Term("body", "w" + (int) StrictMath.pow(VOCABULARY, u)))
             .toList();
-    float cost =
-        (float)
-            (random.nextDouble() < 0.011
-                ? 22 * StrictMath.exp(0.45 * random.nextGaussian() - 0.1)
-                : 0.765 * Math.min(60, StrictMath.exp(1.1 * random.nextGaussian() - 0.605)));
+    float cost = (float) Math.min(15, StrictMath.exp(random.nextGaussian() - 0.5));
     var any = new Query.Bool(List.of(), words, List.of(), List.of(), 0);
     Search search = Search.top(new Query.Boost(any, huge ? HUGE_COST : cost), 20, Fetch.NOTHING);
     return calls.size() % surveyedOneIn == 0 ? search : search.scoredOn(statistics(words));

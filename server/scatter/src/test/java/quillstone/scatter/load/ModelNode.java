@@ -40,24 +40,12 @@ final class ModelNode implements ShardSearcher, Prover {
   private static final long TERM_NANOS = 2 * MICROS;
 
   /** A job that is this many times dearer than the average is set aside. */
-  private static final double SLICE_COST = 200;
+  private static final double SLICE_COST = 20;
 
   /** Jobs that finish within this time are reported together, to save simulation steps. */
   private static final long GRAIN_NANOS = 300 * MICROS;
 
-  private record Queued(Job job, long extraMatches, long at, long[] left) {}
-
-  static final long T = Long.getLong("T", 1000) * MILLIS;
-  static final double K = Double.parseDouble(System.getProperty("K", "6"));
-  static final boolean LIFO = Boolean.getBoolean("lifo");
-  static final long WAITMAX = Long.getLong("W", 1000) * MILLIS;
-  final ArrayDeque<Queued> aside = new ArrayDeque<>();
-  double mean = 400_000;
-  static final double SCALE = Double.parseDouble(System.getProperty("scale", "1"));
-
-  boolean stands() {
-    return !queue.isEmpty() && loop.nanos() - queue.getFirst().at > T;
-  }
+  private record Queued(Job job, long extraMatches) {}
 
   private final Loop loop;
   private final Shape shape;
@@ -146,7 +134,7 @@ final class ModelNode implements ShardSearcher, Prover {
   public void search(List<? extends Job> jobs) {
     for (Job job : jobs) {
       (urgentFirst && job.urgent() ? urgent : queue)
-          .addLast(new Queued(job, lagging ? STALE_MATCHES : 0, loop.nanos(), new long[] {-1}));
+          .addLast(new Queued(job, lagging ? STALE_MATCHES : 0));
     }
     while (idleCores > 0 && hasWork()) {
       runOnIdleCore();
@@ -159,7 +147,7 @@ final class ModelNode implements ShardSearcher, Prover {
   }
 
   private boolean hasWork() {
-    return !queue.isEmpty() || !urgent.isEmpty() || !aside.isEmpty();
+    return !queue.isEmpty() || !urgent.isEmpty();
   }
 
   private void settle() {
@@ -174,32 +162,9 @@ final class ModelNode implements ShardSearcher, Prover {
     owedNanos = 0;
     var done = new ArrayList<Queued>();
     while (busyNanos < GRAIN_NANOS && hasWork()) {
-      while (!aside.isEmpty() && aside.getFirst().job.abandoned()) done.add(aside.removeFirst());
-      if (!hasWork()) break;
-      boolean stands = stands();
-      boolean back =
-          urgent.isEmpty()
-              && !aside.isEmpty()
-              && (!stands || loop.nanos() - aside.getFirst().at > WAITMAX);
-      Queued next =
-          back
-              ? (LIFO ? aside.removeLast() : aside.removeFirst())
-              : (urgent.isEmpty() ? queue : urgent).removeFirst();
+      Queued next = (urgent.isEmpty() ? queue : urgent).removeFirst();
       if (!next.job.abandoned()) {
-        if (next.left[0] < 0) {
-          next.left[0] = next.left.length * (long) (SCALE * slowness * costNanos(next.job));
-          mean += (next.left[0] - mean) / 512;
-        }
-        long costNanos = next.left[0];
-        if (!back && stands && costNanos > K * mean) {
-          long slice = (long) (K * mean);
-          next.left[0] -= slice;
-          busyNanos += slice;
-          workedNanos += slice;
-          next.job.spent(ShardSet.EMPTY, slice);
-          aside.add(next);
-          continue;
-        }
+        long costNanos = (long) (slowness * costNanos(next.job));
         next.job.spent(next.job.shards(), costNanos);
         busyNanos += costNanos;
         workedNanos += costNanos;
@@ -221,9 +186,7 @@ final class ModelNode implements ShardSearcher, Prover {
       return hosts.jobNanos() + TERM_NANOS * terms.size();
     }
     double cost = Math.min(SLICE_COST, cost(job)) * loop.random().nextDouble(0.7, 1.3);
-    long nanos =
-        (long) ((0.4 + 0.6 * Math.min(cost, 12) / 0.87) * hosts.jobNanos())
-            + (long) (cost * job.shards().size() * shape.shardNanos());
+    long nanos = hosts.jobNanos() + (long) (cost * job.shards().size() * shape.shardNanos());
     return lacksFloor(job) ? (long) (hosts.costWithoutFloor() * (double) nanos) : nanos;
   }
 

@@ -13,8 +13,8 @@ final class ListedMatches extends ListPostings {
 
   private final int[] docs;
 
-  private ListedMatches(IntArrayList docs, int end) {
-    super(docs.size(), ImpactScale.MIN, end);
+  private ListedMatches(IntArrayList docs) {
+    super(docs.size(), ImpactScale.MIN);
     this.docs = docs.buffer;
   }
 
@@ -40,7 +40,7 @@ final class ListedMatches extends ListPostings {
       }
       from = to;
     }
-    return new ListedMatches(docs, scope.to());
+    return new ListedMatches(docs);
   }
 
   @Override
