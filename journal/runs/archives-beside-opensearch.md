@@ -16,7 +16,7 @@ No code was changed for these figures.
 | 10 `filters` | 20.5 (15.4) | 4.8 (7.1) | 4.3 (2.2) | 3.4 |
 | `date_histogram` with `missing`, and `terms` of `_index` | 21.8 (15.7) | 5.5 (7.8) | 4.0 (2.0) | 4.2 |
 
-**One hit among 900 page fields** of 2,000 characters, stored and indexed only through `copy_to`, with snippets of two common words from all of them. Of three requests, two took 77 and 180 ms, and **one got a 503** at the default deadline. OpenSearch's default highlighter took 12.8 to 13.1 s. That is probably not its best way: a second try, with term vectors and `fvh`, gave no figure in its 50 s.
+**One hit among 900 page fields** of 2,000 characters, stored and indexed only through `copy_to`, with snippets of two common words from all of them. Of three requests, two took 77 and 180 ms, and **one got a 503** at the default deadline. OpenSearch's default highlighter took 12.8 to 13.1 s. That is probably not its best way: a second try, with term vectors and `fvh`, gave no figure in its 50 s. [An earlier run](../snippets-under-any-analyzer.md) gave it 76 to 88 ms, against 25 to 31.
 
 **A document against 100,000 saved searches,** as in [percolation](../percolation.md), with a profiler on. In three rounds of 60 opinions the medians were 64, 24 and 58 ms, and the 90th percentiles 582, 275 and 418. **The target of 50 ms is missed** for long opinions, which match up to 8,955 searches. The node that coordinated used 25 s of CPU, and each other 5.
 
