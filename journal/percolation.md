@@ -8,7 +8,7 @@
 | By the coordinator at the put, in a hidden part of the source | Updates, reindexes, backups and swaps would all meet a source that the client did not write. |
 | **Chosen:** by each replica, as the terms of a keyword | The data node needs the API's parser, which it finds as the service `QueryIndexer`. |
 
-**How.** `RequiredTerms` reduces a query to three groups of words and one of neighbouring pairs, of each of which a match must have one. The document's own keys then make an ordinary search for the candidates. The coordinator runs each on a write buffer that holds only the document, with the shards' own matchers, so every query form means the same here as in a search. The search proper names the matches by id and by a digest of their JSON, and a last round asks whether any has been edited since. So takedowns, filters, sorts, pages and coverage need no code of their own.
+**How.** `RequiredTerms` reduces a query to three groups of words and one of neighbouring pairs, of each of which a match must have one. The document's own keys then make an ordinary search for the candidates. The coordinator runs each on a write buffer that holds only the document, with the shards' own matchers, so every query form means the same here as in a search. The search proper names the matches by id, and a last round asks by the digests of their JSON whether any has been edited since. So takedowns, filters, sorts, pages and coverage need no code of their own.
 
 **A mapping can change how a query is read.** Each search is indexed with a digest of the analyzers and default fields, and is always a candidate under another. The first design counted any added field as a change, so one new field of a reader's settings would have made all 100,000 candidates. A new field matters only if the document has a value in it, and only to a search of a pattern or of all fields.
 
@@ -19,3 +19,7 @@
 **Left out.** A match scores 1, and not as its search would. No parsed search is cached, since that would outlive a takedown. OpenSearch's percolator is not on Maven Central, so the answers were compared only with searches of an index of the same documents (`PercolationTest`).
 
 **What a tester found.** With edits under way and partial answers allowed, 35 of 1,593 answers lacked an alert and said that they were whole: the last round was skipped for any such request, and now only for an answer that is partial. A search that was edited into one that had also matched kept its old slots. One document's words pushed another's out of a prefix's 50, so a pattern that is cut is now resolved for each document. A document's slot served as its id. And `{"match_all": {}}` has no value, so a dynamic template did not map it.
+
+**What a second tester found.** A hit showed another version's slots if an edit kept its external `_version` (26 of 2,128 alerts), or was undone before the last round (31 of 455). And the search proper named the digests too, so an edit that was undone could cost the alert itself.
+Now it names only ids, and each hit comes with its `_seq_no`. One that was written since it was tried passes only if the last round finds that very write with the tried query. To start again after any write would be simpler, but a site that notes each alert in its saved search would starve its own searches.
+A match that is not on the page is still checked only at the end. So if it is edited and edited back within one search, totals and aggregations take it for a match, with its other fields as they were in between.

@@ -265,6 +265,64 @@ class PercolationTest {
     }
   }
 
+  /** Each round of the search follows one of the writes. No write changes {@code _version}. */
+  @ParameterizedTest
+  @CsvSource({"lease rent", "lease rent lease", "lease tax lease", "lease harbour lease"})
+  void aHitShowsTheSlotsOfItsOwnSearchHoweverThatIsEdited(String edits) throws IOException {
+    List<String> words = List.of("lease", "rent", "tax");
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1?version=7&version_type=external", saved("lease")));
+      ok(alerts.call("PUT /archive/_doc/2", saved("rent")));
+      editBeforeEachRound(alerts, edits.split(" "));
+
+      Reply reply =
+          alerts.call(
+              "POST /archive/_search",
+              "{'sort': '_id', 'query': {'percolate': {'field': 'query', 'documents':"
+                  + " [{'body': 'lease'}, {'body': 'rent'}, {'body': 'tax'}]}}}");
+
+      JsonNode hit = ok(reply).at("/hits/hits/0");
+      assertThat(hit.at("/_id").asText()).isEqualTo("1");
+      assertThat(hit.at("/fields/_percolator_document_slot"))
+          .hasToString("[" + words.indexOf(hit.at("/_source/query/match/body").asText()) + "]");
+    }
+  }
+
+  @Test
+  void aPartialAnswerShowsNoSearchThatHasCeasedToMatch() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", saved("lease")));
+      int other = (Key.of("1", 3).shard() + 1) % 3;
+      alerts.archive.missing = ShardSet.range(other, other + 1);
+      editAfterTheFirstRound(alerts, "harbour");
+
+      Reply reply =
+          alerts.call(
+              "POST /archive/_search?allow_partial_search_results=true",
+              "{'query': {'percolate': {'field': 'query', 'document': {'body': 'lease'}}}}");
+      assertThat(ok(reply).at("/hits/hits")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "?seq_no_primary_term=true, true", "?scroll=1m, false"})
+  void aWriteThatLeavesASearchAsItIsCostsNoSecondTry(String options, boolean showsSeqNo)
+      throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", saved("lease")));
+      String search = "{'query': {'percolate': {'field': 'query', 'document': {'body': 'lease'}}}}";
+      AtomicInteger undisturbed = editBeforeEachRound(alerts);
+      ok(alerts.call("POST /archive/_search" + options, search));
+      AtomicInteger rounds = editBeforeEachRound(alerts, "lease", "lease");
+
+      JsonNode hits = ok(alerts.call("POST /archive/_search" + options, search)).at("/hits/hits");
+
+      assertThat(hits).hasSize(1);
+      assertThat(hits.get(0).has("_seq_no")).isEqualTo(showsSeqNo);
+      assertThat(rounds).hasValue(undisturbed.get());
+    }
+  }
+
   @Test
   void theOtherDocumentsOfARequestPushOutNoWordOfAPrefix() throws IOException {
     try (var alerts = MappedIndex.of(MAPPING)) {
@@ -313,15 +371,22 @@ class PercolationTest {
   }
 
   private static void editAfterTheFirstRound(MappedIndex alerts, String word) {
+    var _ = editBeforeEachRound(alerts, "", word);
+  }
+
+  /** Saves search 1 for each word in turn, unless that is empty, and counts the rounds. */
+  private static AtomicInteger editBeforeEachRound(MappedIndex alerts, String... words) {
     var rounds = new AtomicInteger();
     alerts.archive.onSearch =
         _ -> {
-          if (rounds.incrementAndGet() == 2) {
+          int round = rounds.getAndIncrement();
+          if (round < words.length && !words[round].isEmpty()) {
             alerts.archive.afterReads.add(
-                new Write(Action.PUT, "1", 0, saved(word).getBytes(UTF_8)));
+                new Write(Action.PUT, "1", 0, saved(words[round]).getBytes(UTF_8)));
             var _ = alerts.archive.get(List.of("1"), 0);
           }
         };
+    return rounds;
   }
 
   private static String slotsOfTheFirstHit(MappedIndex alerts, List<String> documents)

@@ -22,6 +22,7 @@ record HitWriter(
     Sorting sorting,
     FieldWriters fieldWriters,
     boolean showsVersions,
+    boolean showsRevisions,
     IntFunction<String> suffixes,
     Function<Hit, HitNotes> notes) {
   // Encoded once, since they are written for every hit.
@@ -76,7 +77,7 @@ record HitWriter(
       json.writeFieldName(VERSION);
       json.writeNumber(hit.version());
     }
-    if (hit.revision() != null) {
+    if (showsRevisions && hit.revision() != null) {
       WriteResult.writeSeqNo(json, hit.revision().seqNo(), hit.revision().primaryTerm());
     }
     json.writeFieldName(SCORE);

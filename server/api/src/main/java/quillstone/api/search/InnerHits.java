@@ -142,7 +142,8 @@ record InnerHits(
   /** It takes the same options as each index reads them. */
   HitWriter writer(SearchPlan plan, Function<SearchRequest, InnerHits> asReadBy) {
     var writers = new FieldWriters(plan, own -> asReadBy.apply(own).fields);
-    return new HitWriter(plan, sorting, writers, showsVersions, _ -> "", _ -> HitNotes.NONE);
+    return new HitWriter(
+        plan, sorting, writers, showsVersions, fetch.revisions(), _ -> "", _ -> HitNotes.NONE);
   }
 
   /** Writes the field {@code hits} of one group. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import quillstone.api.query.SavedQuery;
 import quillstone.api.query.SavedQueryTerms;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Condition;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 import quillstone.model.search.Coverage;
@@ -44,7 +46,7 @@ final class Percolation {
   private record Match(byte[] json, BitSet slots, @Nullable String failure) {}
 
   /** A saved search that matched, as it was when it was tried. */
-  private record Alert(Match match, long version) {}
+  private record Alert(Match match, @Nullable Condition revision) {}
 
   final Index index;
   final Percolate clause;
@@ -114,7 +116,7 @@ final class Percolation {
             skipped.add(index.name(), candidate.shard(), candidate.id(), match.failure);
           } else if (!match.slots.isEmpty()) {
             kept.charge(ENTRY_BYTES);
-            matchesById.put(candidate.id(), new Alert(match, candidate.version()));
+            matchesById.put(candidate.id(), new Alert(match, candidate.revision()));
           }
         });
   }
@@ -136,30 +138,47 @@ final class Percolation {
     finished = true;
   }
 
-  /** Finds the matches that are still as they were tried. Null until all are known. */
+  /**
+   * Finds the matches, whatever has been written to them since, so that none is lost to an edit
+   * that is undone again. Null until all are known.
+   */
   @Nullable Query matches() {
     if (!finished || matchesById.isEmpty()) {
       return finished ? new Query.MatchNone() : null;
     }
-    return new Query.ConstantScore(
-        new Query.Bool(List.of(), List.of(), List.of(ids(), digests()), List.of(), 0));
+    return new Query.ConstantScore(ids());
   }
 
   /**
-   * Finds the matches that have been given an untried query since, and those among the hits that
-   * have been given any other. Null if there are no matches.
+   * The matches among the hits that have been written since they were tried. {@code _version}
+   * cannot tell, since several writes may have one.
    */
-  @Nullable Query edited(List<Hit> hits) {
+  List<Hit> rewritten(List<Hit> hits) {
+    return hits.stream()
+        .filter(
+            hit -> {
+              Alert alert = matchesById.get(hit.id());
+              return alert != null && !Objects.equals(alert.revision, hit.revision());
+            })
+        .toList();
+  }
+
+  /**
+   * Finds those of the {@link #rewritten} hits that have the query which was tried, and the other
+   * matches that have none which matched. So it finds just those hits unless a query was edited.
+   * Null if there are no matches.
+   */
+  @Nullable Query recheck(List<Hit> rewritten) {
     if (matchesById.isEmpty()) {
       return null;
     }
-    var kinds = new ArrayList<>(List.of(except(ids(), digests())));
-    for (Hit hit : hits) {
-      Alert alert = matchesById.get(hit.id());
-      if (alert != null && alert.version != hit.version()) {
-        var own = new Query.Term(clause.field().name(), SavedQueryTerms.digestOf(alert.match.json));
-        kinds.add(except(new Query.Ids(List.of(hit.id())), own));
-      }
+    Query others = except(ids(), new Query.Ids(rewritten.stream().map(Hit::id).toList()));
+    var kinds = new ArrayList<>(List.of(except(others, digests())));
+    for (Hit hit : rewritten) {
+      byte[] json = requireNonNull(matchesById.get(hit.id())).match.json;
+      var own = new Query.Term(clause.field().name(), SavedQueryTerms.digestOf(json));
+      List<Query> both = List.of(new Query.Ids(List.of(hit.id())), own);
+      kinds.add(new Query.Bool(List.of(), List.of(), both, List.of(), 0));
     }
     return shown(new Query.Bool(List.of(), kinds, List.of(), List.of(), 0));
   }

@@ -2,11 +2,13 @@ package quillstone.api.search;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -18,6 +20,7 @@ import quillstone.api.query.Percolate;
 import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Condition;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
@@ -61,8 +64,9 @@ final class PercolationRounds {
 
   /** What the search proper found. */
   private record Answered(SearchPlan plan, Answer.Found found) {
-    List<Hit> hitsOf(Index index) {
+    List<Hit> shownOf(Index index) {
       return found.ranked().hits().stream()
+          .skip(plan.request().from())
           .filter(hit -> plan.indexOf(hit.shard()).entry().id() == index.entry().id())
           .toList();
     }
@@ -101,7 +105,7 @@ final class PercolationRounds {
     Percolation each = lookups.percolations().get(place);
     Supplier<CompletableFuture<Result>> attempts =
         () -> {
-          Fetch queries = Fetch.only(each.clause.field().path());
+          Fetch queries = Fetch.only(each.clause.field().path()).withRevisions(true);
           var first = new Search(each.candidates(kept), PAGE, BY_ID, null, 0, List.of(), queries);
           return attempt(each, first, () -> percolate(place + 1, next));
         };
@@ -180,28 +184,35 @@ final class PercolationRounds {
             });
   }
 
-  /** A saved search that was edited between the rounds may match as it is now, too. */
+  /** A saved search that was edited between the rounds must be tried as it is now. */
   private CompletableFuture<Result> requireUnedited(
       int place, Answered answer, Supplier<CompletableFuture<Result>> next) {
-    // A shard that is down takes all the time, and such an answer may lack alerts anyway.
-    if (place == lookups.percolations().size() || answer.found.coverage().partial()) {
+    if (place == lookups.percolations().size()) {
       return onWorker(next);
     }
     Percolation each = lookups.percolations().get(place);
-    Query edited = each.edited(answer.hitsOf(each.index));
-    if (edited == null) {
-      return requireUnedited(place + 1, answer, next);
+    List<Hit> rewritten = each.rewritten(answer.shownOf(each.index));
+    // A shard that is down takes all the time, so a partial answer has no further round.
+    Query recheck = answer.found.coverage().partial() ? null : each.recheck(rewritten);
+    if (recheck == null) {
+      return rewritten.isEmpty()
+          ? requireUnedited(place + 1, answer, next)
+          : CompletableFuture.failedFuture(Indices.changed());
     }
     return ask(
         each.index,
-        Search.top(edited, 1, Fetch.NOTHING),
+        Search.top(recheck, rewritten.size() + 1, Fetch.NOTHING.withRevisions(true)),
         /* quarters= */ 4,
         found -> {
-          if (!found.ranked().hits().isEmpty()) {
+          if (!revisionsOf(found.ranked().hits()).equals(revisionsOf(rewritten))) {
             throw Indices.changed();
           }
           return requireUnedited(place + 1, answer, next);
         });
+  }
+
+  private static Map<String, Condition> revisionsOf(List<Hit> hits) {
+    return hits.stream().collect(toMap(Hit::id, hit -> requireNonNull(hit.revision())));
   }
 
   private Result described(

@@ -146,6 +146,7 @@ record SearchParser(
     boolean listed = scroll != null && scroll.place() != null;
     Query asked = query(parser, url, body, listed);
     Query unfiltered = filter.isEmpty() ? null : asked;
+    boolean showsRevisions = url.flag(SEQ_NO, body.flag(SEQ_NO, false));
     var search =
         new Search(
                 limited(asked),
@@ -156,7 +157,7 @@ record SearchParser(
                 aggregations.facets(),
                 fetch(mapping, parser, fields == null ? source : fields.fetched(mapping), body)
                     .marking(unfiltered)
-                    .withRevisions(url.flag(SEQ_NO, body.flag(SEQ_NO, false))))
+                    .withRevisions(showsRevisions))
             .shownFrom(from)
             .refinedBy(refinement(parser, body, grouping, listed))
             .within(slice(body, isWalk));
@@ -182,12 +183,14 @@ record SearchParser(
       }
       // The alerts that a partial answer lacks would never be sent.
       policy = policy.narrowedTo(Partials.NONE);
+      search = search.fetching(search.fetch().withRevisions(true));
     }
     return new SearchRequest(
         search,
         from,
         showTotal,
         showsVersions,
+        showsRevisions,
         url.text(OF_HIGH_LEVEL_CLIENT) == null,
         sorting,
         aggregations,

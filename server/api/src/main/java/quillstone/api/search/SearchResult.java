@@ -168,6 +168,7 @@ record SearchResult(
             request.sorting(),
             new FieldWriters(plan, SearchRequest::fields),
             request.showsVersions(),
+            request.showsRevisions(),
             suffixes,
             plan.notes())
         .writeAll(json, best(), request.from(), groupWriter());
