@@ -33,6 +33,8 @@ A coordinator that is halfway to silence now gets a probe. If it answers, its yo
 
 In one run a single driver had 4,000 late answers in two seconds, with no stolen time, while its processor time rose by half. We think that its thread fell behind, and then opened a connection for each request, as [once happened with TLS](client-hedging.md#a-storm-of-handshakes). That was not shown. A pool now opens at most 32 plain connections at once.
 
+That bound at first cost writes. Those that waited for a host which drops packets went elsewhere only 32 every two seconds, or 8 with TLS, so a burst of a thousand outlasted its 30 s. Now all that wait fail unsent with the first connection that cannot be opened, unless the host has shown life meanwhile (`ConnectionPoolTest`).
+
 ## On the yardstick
 
 One cluster, with the same timetable of pauses, 180 s each at 25,000 and 6,000 a second, in this order. Every answer was checked, and none was audited. The hosts' stolen time was 2 to 3% of the data machines' and 3 to 6% of the coordinators', but it fell on other machines in each run. So the runs differ by more than their builds.

@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -71,6 +72,9 @@ final class ConnectionPool implements Transport {
   private final Map<Exchange, Connection> busy = new HashMap<>();
   private final Set<Connection> handshaking = new HashSet<>();
   private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
+
+  /** How many connections have opened, and answers have come. */
+  private long signsOfLife;
 
   ConnectionPool(Bootstrap sockets, URI address, ClientOptions options) {
     this(sockets, address, new Host(address), options);
@@ -155,6 +159,7 @@ final class ConnectionPool implements Transport {
     private @Nullable Channel channel;
     private @Nullable Exchange exchange;
     private boolean sent;
+    private final long signsBefore = signsOfLife;
     private @Nullable HttpResponse answer;
 
     /** The answer's body so far, if it comes in more than one piece. */
@@ -174,7 +179,7 @@ final class ConnectionPool implements Transport {
 
     private void resolved(InetSocketAddress target, @Nullable Throwable failure) {
       if (failure != null) {
-        fail(Objects.requireNonNullElse(failure.getCause(), failure));
+        failToOpen(Objects.requireNonNullElse(failure.getCause(), failure));
       } else if (exchange != null) {
         connect(target);
       }
@@ -187,14 +192,27 @@ final class ConnectionPool implements Transport {
           done -> {
             if (!done.isSuccess()) {
               // If no socket could be made, as when files run out, this is not the client's thread.
-              later(() -> fail(done.cause()));
+              later(() -> failToOpen(done.cause()));
             } else if (tls == null) {
               opened();
             }
           });
     }
 
+    /**
+     * If the host has been silent meanwhile, those that wait fail too, and can go elsewhere. A few
+     * at a time, they would each wait out the same timeout.
+     */
+    private void failToOpen(Throwable failure) {
+      boolean unreachable = exchange != null && signsOfLife == signsBefore;
+      fail(failure);
+      if (unreachable) {
+        List.copyOf(waiting).forEach(each -> abandon(each, reasonOf(failure)));
+      }
+    }
+
     private void opened() {
+      signsOfLife++;
       handshaking.remove(this);
       write();
       sendNextWaiting();
@@ -243,7 +261,7 @@ final class ConnectionPool implements Transport {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
         if (!handshake.isSuccess()) {
-          fail(handshake.cause());
+          failToOpen(handshake.cause());
         } else if (host.isCheckedByTls() || host.isNamedBy(session)) {
           opened();
         } else {
@@ -286,6 +304,7 @@ final class ConnectionPool implements Transport {
 
     private void finish(
         ChannelHandlerContext context, Exchange done, HttpResponse message, byte[] body) {
+      signsOfLife++;
       exchange = null;
       busy.remove(done);
       // Its body may still be on its way, and a proxy then closes the connection without notice.
@@ -316,13 +335,17 @@ final class ConnectionPool implements Transport {
       fail(cause);
     }
 
-    /** TLS wraps the reason, such as an untrusted certificate, in a message that says nothing. */
     void fail(Throwable failure) {
+      fail(reasonOf(failure));
+    }
+
+    /** TLS wraps the reason, such as an untrusted certificate, in a message that says nothing. */
+    private static String reasonOf(Throwable failure) {
       Throwable cause = failure;
       while (failure instanceof SSLException && cause.getCause() != null) {
         cause = cause.getCause();
       }
-      fail(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+      return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     }
 
     void fail(String reason) {

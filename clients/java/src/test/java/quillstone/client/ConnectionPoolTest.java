@@ -11,13 +11,19 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionPoolTest {
   private static final URI ADDRESS = URI.create("http://127.0.0.1:9400");
@@ -73,6 +79,25 @@ class ConnectionPoolTest {
           .isEqualTo("Too many open files");
     }
     assertThat(lookUps).hasValue(1);
+  }
+
+  /** A full backlog drops packets as a dead host does. The calls can then go elsewhere. */
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "https"})
+  void thoseThatWaitForAHostThatDropsPacketsFailUnsentWithTheFirst(String scheme) throws Exception {
+    try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var _ = new Socket(deaf.getInetAddress(), deaf.getLocalPort());
+        var _ = new Socket(deaf.getInetAddress(), deaf.getLocalPort())) {
+      var address = URI.create(scheme + "://127.0.0.1:" + deaf.getLocalPort());
+      var sockets = new Bootstrap().group(loop).channel(NioSocketChannel.class);
+      var pool = new ConnectionPool(sockets, address, ClientOptions.of(List.of(address)));
+
+      // In turns of two seconds they would take a minute.
+      var failures = Stream.generate(() -> send(pool)).limit(1_000).toList();
+
+      CompletableFuture.allOf(failures.toArray(CompletableFuture<?>[]::new)).get(30, SECONDS);
+      assertThat(failures).map(CompletableFuture::join).noneMatch(Failure::sent);
+    }
   }
 
   private CompletableFuture<Failure> send(ConnectionPool pool) {
