@@ -92,8 +92,9 @@ class ManyPeersTest {
 
     cluster.assertExact(ALL, cluster.search(ALL));
 
-    // The pilot takes two shards straight to their leaves.
+    // The pilot answers for two shards, and asks for its third again. No relay declines any.
     assertThat(cluster.count("shards.asked", "by", "relay", "reason", "first")).isEqualTo(42);
+    assertThat(cluster.count("shards.asked", "by", "coordinator", "reason", "reroute")).isOne();
   }
 
   @Test
