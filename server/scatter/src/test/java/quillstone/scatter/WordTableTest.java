@@ -128,6 +128,14 @@ class WordTableTest {
   }
 
   @Test
+  void coldLeavesAreAskedFewRoundsForTheFirstTable() {
+    roundNanos = 300 * MILLIS;
+    var _ = surveyedShare(6);
+
+    assertThat(surveyedShare(1)).isZero();
+  }
+
+  @Test
   void slowShardsAndPausesSendNoQueryOnASurvey() {
     slowShare = 0.01;
     var _ = surveyedShare(10);

@@ -112,7 +112,11 @@ public final class WordTable {
             dispatcher,
             collection,
             evidence,
-            slice -> new CensusTaker.Order(room.leastAfter(table[slice]), table[slice] == null),
+            slice ->
+                new CensusTaker.Order(
+                    room.leastAfter(table[slice]),
+                    table[slice] == null,
+                    Math.max(1, maps.get().copysets().size())),
             this::install,
             () -> Math.min(takers.size(), WordSlices.COUNT));
     firstQueryNanos = loop.nanos();
