@@ -130,7 +130,7 @@ class WordTableTest {
   @Test
   void coldLeavesAreAskedFewRoundsForTheFirstTable() {
     roundNanos = 300 * MILLIS;
-    var _ = surveyedShare(6);
+    var _ = surveyedShare(8);
 
     assertThat(surveyedShare(1)).isZero();
   }

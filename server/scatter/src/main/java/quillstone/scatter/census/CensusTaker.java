@@ -1,6 +1,5 @@
 package quillstone.scatter.census;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -67,7 +66,7 @@ final class CensusTaker {
   private static final long ROUND_NANOS = SECONDS.toNanos(30);
 
   /** Leaves that take longer over a slice's first census are cold or busy, and are given rests. */
-  private static final long BRISK_NANOS_PER_WORD = MICROSECONDS.toNanos(30);
+  private static final long BRISK_NANOS = MILLISECONDS.toNanos(60);
 
   private static final long MAX_REST_NANOS = SECONDS.toNanos(1);
   private static final long REST_AFTER_FAILURE_NANOS = SECONDS.toNanos(2);
@@ -179,9 +178,8 @@ final class CensusTaker {
       }
       found.addTo(words, order.least());
       // Queries survey until a first census is done, but a renewal must not outlast the last one.
-      long overNanos = tookNanos - BRISK_NANOS_PER_WORD * roundWords;
-      if (order.first() && overNanos > 0) {
-        long restedNanos = loop.nanos() + Math.min(MAX_REST_NANOS, overNanos);
+      if (order.first() && tookNanos > BRISK_NANOS) {
+        long restedNanos = loop.nanos() + Math.min(MAX_REST_NANOS, tookNanos - BRISK_NANOS);
         nextRoundNanos += Math.max(0, restedNanos - nextRoundNanos);
       }
       if (rounds % ROUNDS_PER_SIZE == 0) {
