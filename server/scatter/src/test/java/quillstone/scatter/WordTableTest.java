@@ -128,14 +128,6 @@ class WordTableTest {
   }
 
   @Test
-  void coldLeavesAreAskedFewRoundsForTheFirstTable() {
-    roundNanos = 300 * MILLIS;
-    var _ = surveyedShare(8);
-
-    assertThat(surveyedShare(1)).isZero();
-  }
-
-  @Test
   void slowShardsAndPausesSendNoQueryOnASurvey() {
     slowShare = 0.01;
     var _ = surveyedShare(10);

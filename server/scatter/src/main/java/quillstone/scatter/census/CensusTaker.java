@@ -34,29 +34,16 @@ final class CensusTaker {
    *
    * @param least as in {@link Census}
    * @param first whether the table has none of it yet
-   * @param copysets how many leaves answer a round
    */
-  record Order(long least, boolean first, int copysets) {
-    /**
-     * Queries survey until a first census is done, and on cold leaves a round's time is mostly that
-     * of having a round at all. So its rounds are as large as the coordinator can soon merge.
-     */
-    int firstRoundWords() {
-      return first
-          ? Math.clamp(FIRST_WORDS_OF_ALL_LEAVES / copysets, ROUND_WORDS, MAX_ROUND_WORDS)
-          : ROUND_WORDS;
-    }
-  }
+  record Order(long least, boolean first) {}
 
   /** They cost a leaf a millisecond or two, so that no query waits long behind them. */
   private static final int ROUND_WORDS = 2048;
 
-  private static final int MAX_ROUND_WORDS = 8 * ROUND_WORDS;
-  private static final int FIRST_WORDS_OF_ALL_LEAVES = 8 * MAX_ROUND_WORDS;
-
-  /** A slice's rounds double in size after each so many, so that it ends. */
+  /** A slice's rounds double in size after each so many, up to three times, so that it ends. */
   private static final int ROUNDS_PER_SIZE = 16;
 
+  private static final int MAX_DOUBLINGS = 3;
   private static final int SLICES_AT_ONCE = 2;
 
   /** All coordinators together start a round at most this often. */
@@ -136,17 +123,16 @@ final class CensusTaker {
     private Map<String, Statistics.Field> totals = Map.of();
     private WordCounts.Builder words = new WordCounts.Builder(0);
     private int rounds;
-    private int roundWords;
 
     Counting(int slice, Order order) {
       this.slice = slice;
       this.order = order;
-      roundWords = order.firstRoundWords();
     }
 
     /** Runs the next round when the pace allows. */
     void countFrom(byte[] word) {
-      var task = new Task.Tally(slice, word, roundWords);
+      int size = ROUND_WORDS << Math.min(MAX_DOUBLINGS, rounds / ROUNDS_PER_SIZE);
+      var task = new Task.Tally(slice, word, size);
       long waitNanos = Math.max(0, nextRoundNanos - loop.nanos());
       long sentNanos = loop.nanos() + waitNanos;
       nextRoundNanos = sentNanos + ROUND_GAP_NANOS * takers.getAsInt();
@@ -181,9 +167,6 @@ final class CensusTaker {
       if (order.first() && tookNanos > BRISK_NANOS) {
         long restedNanos = loop.nanos() + Math.min(MAX_REST_NANOS, tookNanos - BRISK_NANOS);
         nextRoundNanos += Math.max(0, restedNanos - nextRoundNanos);
-      }
-      if (rounds % ROUNDS_PER_SIZE == 0) {
-        roundWords = Math.min(MAX_ROUND_WORDS, 2 * roundWords);
       }
       if (found.end() != null) {
         countFrom(found.end());

@@ -112,11 +112,7 @@ public final class WordTable {
             dispatcher,
             collection,
             evidence,
-            slice ->
-                new CensusTaker.Order(
-                    room.leastAfter(table[slice]),
-                    table[slice] == null,
-                    Math.max(1, maps.get().copysets().size())),
+            slice -> new CensusTaker.Order(room.leastAfter(table[slice]), table[slice] == null),
             this::install,
             () -> Math.min(takers.size(), WordSlices.COUNT));
     firstQueryNanos = loop.nanos();
