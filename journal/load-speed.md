@@ -90,3 +90,5 @@ Four cores had hidden it, since their loads were under 12 flushes.
 A store that is divided among copysets keeps 12, which was measured on the yardstick. The merges are only put off: [searches that come at once](warming-up.md#what-the-first-minute-is-spent-on) now meet them.
 
 **1.5 times `622e13dd`'s speed is out of reach of tuning.** The machine is nine tenths busy, and no method has a tenth of a copy's time. Two thirds of that is done alike by all three replicas, so only a load that indexes once and ships segments could get there.
+
+With 30, and terms looked up without a view of each (not timed alone), three turns gave 49,900 to 52,700 documents a second, with a median of 51,600. `622e13dd` had 36,100 to 55,100, with a median of 49,900. One more pair, on a busier host, had 44,200 against its 46,200. So the two are level.

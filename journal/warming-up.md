@@ -132,3 +132,34 @@ The price is the restart's length: 40 to 60 s a node under such a load, where it
 | JDK 25's cache with method profiles | [Tried twice](compiling.md#less-work), for a tenth. It holds no compiled code, and needs a training run for each build and JDK. |
 | A share that grows on a timer | Askers already avoid a slow leaf. A restarted node's own leaf got little for 35 s, with no miss after the first 20. |
 | Rehearse on the real index after a load | Real searches come at once in this test, and the compilers are the limit. |
+
+## What the first minute is spent on
+
+Six nodes on 32 cores got 16,000 queries a second with slow shards, from a cold driver that started as a load of a million ended. Each row is one run, on hosts that differed. The first is with [merges of 12 flushes in the load](load-speed.md#the-merges-that-a-short-load-did-not-need).
+
+| good answers a second, from | 10 s | 15 | 20 | 25 | 30 | 35 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 flushes | 1,250 | 2,640 | 6,170 | 8,710 | 9,930 | 11,180 |
+| **30 flushes, as now** | 270 | 2,450 | 4,990 | 7,540 | 9,040 | 10,070 |
+| That on a host that took 6% of the time | 0 | 20 | 170 | 1,620 | 4,840 | 4,580 |
+| That with only the merges that searches earn | 860 | 1,460 | 2,600 | 5,100 | 6,720 | 7,210 |
+| That with twice the compiler threads | 80 | 600 | 4,230 | 7,180 | 9,240 | 10,050 |
+| That with a first census in large rounds | 130 | 350 | 2,140 | 6,020 | | |
+| `622e13dd` | 350 | 1,710 | 2,970 | 4,780 | 5,980 | 7,000 |
+
+In the second row four nodes had trial limits on traps or inlining, which changed little. **70% after 20 s is missed:** it is about a third of what was offered, and the faster load has cost some seconds here.
+
+- **The compilers** take 10 to 12 cores from 5 s to 25, or 50 s a node. Less inlining saves a third of that, [at a price](compiling.md#less-work). Fewer passes over loops made the ranker several times as dear.
+- **Merges** take 15 to 23 cores while the driver starts, and then 3 or 4.
+- **The first census** is not done for some 20 s, and until then every query surveys. In a profile on a starved host it was 57% of the search threads' samples, surveys 19% and ranking 20%. So the ranker is slow to get hot.
+
+The commit "Take a first census in a few large rounds" asks for 16,384 words a round, and rests less. On four busy cores the table was full after 18 s in place of 33, in one run each. But it took the 99th percentile of `DeadlineUnderFaultsTest` with relays and slow shards past its 100 ms, to 100.8.
+With the rests put back, the table took over 20 s on 32 cores, as in the sixth row. So it was removed. The form without rests was not run there, and is the next thing to try.
+
+| seconds after a restarted node's start, each a single restart | `622e13dd` | now |
+| --- | --- | --- |
+| It ranks: killed just after a load; then a second node; at 3,000 a second | 21.3; 13.4 | 20.4; 9.9 |
+| It ranks: killed; then another stopped; at 10,000 a second | 9.0; 11.5 | 12.0; 8.4 |
+| Health is green after those two | 9.3; 12.0 | 34.2; 30.8 |
+
+So a node searches as soon as it did. A rolling restart is longer only by the 22 s for which `ColdStart` keeps health yellow on purpose.
