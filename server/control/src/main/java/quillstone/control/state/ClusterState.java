@@ -81,7 +81,7 @@ public final class ClusterState {
     this.cluster = delta.cluster();
     this.position = delta.position();
     this.founding = before.founding;
-    this.catalog = requireNonNullElse(delta.catalog(), before.catalog);
+    this.catalog = delta.catalogAfter(before.catalog);
     this.restoring = delta.restoring();
     this.restore = delta.restore() == null ? before.restore : delta.restore();
     this.laterRestores = requireNonNullElse(delta.laterRestores(), before.laterRestores);

@@ -29,6 +29,7 @@ import quillstone.model.wire.Added;
  * @param folders the data folders that have changed
  * @param controllers changed or not, and null while they are the founders
  * @param leaving all the processes that have leave to stop, changed or not
+ * @param omissions null if the catalog is whole, or absent
  */
 public record Delta(
     long cluster,
@@ -50,7 +51,8 @@ public record Delta(
     @Added(42) List<NodeId> draining,
     @Added(43) Map<NodeId, Long> folders,
     @Added(44) @Nullable ControllerSet controllers,
-    @Added(45) List<Long> leaving) {
+    @Added(45) List<Long> leaving,
+    @Added(46) @Nullable Omissions omissions) {
   /** One of a cluster in which no node is being drained. */
   public Delta(
       long cluster,
@@ -89,6 +91,15 @@ public record Delta(
         List.of(),
         Map.of(),
         null,
-        List.of());
+        List.of(),
+        null);
+  }
+
+  /** The catalog that follows from one that a node holds. */
+  CollectionCatalog catalogAfter(CollectionCatalog held) {
+    if (catalog == null) {
+      return held;
+    }
+    return omissions == null ? catalog : omissions.fillIn(catalog, held);
   }
 }

@@ -20,6 +20,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.schema.CollectionCatalog;
 
 /**
  * The latest ledger, and the log index at which each part of it last changed, from which a node's
@@ -50,6 +51,7 @@ public final class History {
   private Map<NodeId, Long> folders = Map.of();
   private long foldersChangedAt;
   private List<NodeId> draining;
+  private final CatalogAges ages;
   private long rosterChangedAt;
   private long catalogChangedAt;
   private long restoreChangedAt;
@@ -64,7 +66,7 @@ public final class History {
     this.position = position;
     this.ledger = ledger;
     draining = drainingIn(ledger);
-
+    ages = new CatalogAges(ledger.catalog(), position.index());
     ledger.groups().list().forEach(group -> date(group, position.index()));
     noteFolders();
     catalogChangedAt = position.index();
@@ -116,12 +118,18 @@ public final class History {
     long seen = whole ? -1 : known.index();
     boolean complete = whole || node.has(Role.COORDINATOR);
     FormerHolders former = ledger.shards().formerHolders();
+    CollectionCatalog catalog = catalogChangedAt > seen ? ledger.catalog() : null;
+    Omissions omissions = null;
+    if (catalog != null && !whole && ledger.featureVersion() >= FeatureVersion.OMISSIONS) {
+      omissions = ages.omissionsAfter(seen);
+      catalog = omissions.cutFrom(catalog);
+    }
     return new Delta(
         ledger.cluster(),
         whole ? Position.START : known,
         position,
         whole ? ledger.founding() : null,
-        catalogChangedAt > seen ? ledger.catalog() : null,
+        catalog,
         ledger.restoring(),
         restoreChangedAt > seen ? ledger.restore() : null,
         restoreChangedAt > seen ? ledger.laterRestores() : null,
@@ -138,7 +146,8 @@ public final class History {
         draining,
         foldersSince(seen),
         ledger.controllers(),
-        leaves(ledger).map(Hold::process).toList());
+        leaves(ledger).map(Hold::process).toList(),
+        omissions);
   }
 
   private static Stream<Hold> leaves(Ledger ledger) {
@@ -233,6 +242,7 @@ public final class History {
       return;
     }
     catalogChangedAt = position.index();
+    ages.advance(before.catalog(), ledger.catalog(), position.index());
     ledger.roster().values().stream()
         .map(Enrolment::member)
         .filter(member -> member.has(Role.COORDINATOR))

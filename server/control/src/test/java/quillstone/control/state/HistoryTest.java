@@ -11,22 +11,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.control.log.Position;
 import quillstone.control.placement.Layout;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Mark;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
+import quillstone.model.wire.Codec;
 
 class HistoryTest {
   private static final int NODES = 7;
@@ -67,6 +71,45 @@ class HistoryTest {
       copies.put(member, after);
       check(after, ledger, member);
     }
+  }
+
+  @Test
+  void aNewFieldCostsANodeNothingOfTheOtherIndicesMappingsAndAliases() {
+    List<Member> data = dataNodes(NODES, 3);
+    var small = new CollectionSpec("small", 1, Mapping.DEFAULT);
+    Ledger ledger = Ledger.of(new Command.Found(1, small, false, data, Layout.place(1, data, 1)));
+    var wide =
+        new Mapping(List.of(Mapping.Field.of("x".repeat(10_000), Mapping.Type.LONG)), 1.2f, 0.75f);
+    ledger = after(ledger, new Command.OnShards(new ShardCommand.TrackHolders()));
+    ledger =
+        after(
+            ledger,
+            new Command.OnCollections(
+                new CollectionCommand.Create(
+                    new CollectionSpec("large", 1, wide), Layout.place(1, data, 1), 0)));
+    CollectionEntry large = ledger.catalog().entries().getLast();
+    long revision = ledger.catalog().revisionOf(large.lineage());
+    var opening = new CollectionCommand.Settle(large.lineage(), revision, false);
+    ledger = after(ledger, new Command.OnCollections(opening));
+    ledger = after(ledger, new Command.OnCollections(addingAlias(large, "y".repeat(10_000))));
+    var history = new History(new Position(1, 1), ledger);
+    Delta whole = history.since(Position.START, data.getFirst());
+
+    CollectionEntry first = ledger.catalog().entries().getFirst();
+    ledger = after(ledger, new Command.OnCollections(addingField(first)));
+    history.advance(new Position(1, 2), ledger);
+
+    Codec<Delta> codec = Codec.of(Delta.class);
+    byte[] sent = codec.encode(history.since(whole.position(), data.getFirst()));
+    assertThat(codec.encode(whole)).hasSizeGreaterThan(30_000);
+    assertThat(sent).hasSizeLessThan(2_000);
+    check(ClusterState.of(whole).with(codec.decode(sent)), ledger, data.getFirst());
+  }
+
+  private static Ledger after(Ledger ledger, Command command) {
+    Ledger.Applied applied = ledger.apply(command);
+    assertThat(applied.outcome()).isNotInstanceOf(ShardOutcome.Rejected.class);
+    return applied.ledger();
   }
 
   private static void check(ClusterState copy, Ledger ledger, Member member) {
@@ -130,10 +173,29 @@ class HistoryTest {
           spec, Layout.place(spec.shardCount(), dataNodes(NODES, 3), 1), 0);
     }
     CollectionEntry entry = catalog.entries().get(random.nextInt(catalog.entries().size()));
-    return random.nextInt(3) == 0
-        ? CollectionCommand.Rename.deleting(List.of(entry.id()))
-        : new CollectionCommand.Settle(
-            entry.lineage(), catalog.revisionOf(entry.lineage()), random.nextBoolean());
+    return switch (random.nextInt(6)) {
+      case 0 -> CollectionCommand.Rename.deleting(List.of(entry.id()));
+      case 1, 2 -> addingField(entry);
+      case 3 -> addingAlias(entry, "{}".repeat(random.nextInt(3)));
+      default ->
+          new CollectionCommand.Settle(
+              entry.lineage(), catalog.revisionOf(entry.lineage()), random.nextBoolean());
+    };
+  }
+
+  private static CollectionCommand addingField(CollectionEntry entry) {
+    var fields = new ArrayList<>(entry.spec().mapping().fields());
+    var added = new ArrayList<>(entry.spec().mapping().added());
+    added.add("f" + fields.size());
+    fields.add(Mapping.Field.of(added.getLast(), Mapping.Type.LONG));
+    var grown =
+        new Mapping(fields, 1.2f, 0.75f, List.of(), false, List.of(), "", added, null, List.of());
+    return new CollectionCommand.Remap(entry.id(), entry.revision(), grown);
+  }
+
+  private static CollectionCommand addingAlias(CollectionEntry entry, String filter) {
+    return new CollectionCommand.Rename(
+        List.of(new Alias.Add(entry.id(), "of-" + entry.id(), filter, null)), false);
   }
 
   private static Command on(ShardCommand command) {

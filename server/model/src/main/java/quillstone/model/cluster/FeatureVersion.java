@@ -69,6 +69,9 @@ public final class FeatureVersion {
   /** From here on the set of controllers can change. */
   public static final int CONTROLLER_SETS = 8;
 
+  /** From here on a node is not sent the mappings and aliases that it has. */
+  public static final int OMISSIONS = 8;
+
   private FeatureVersion() {}
 
   /**

@@ -51,7 +51,7 @@ public record CollectionCatalog(
     @Added(11) Map<Integer, BackupStanding> standings,
     @Added(12) long releases,
     @Added(13) @Nullable Offsite offsiteRecord) {
-  /** Every node is sent them all whenever one changes. */
+  /** Every node is sent a line for each whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
   /** Of all collections together. Health walks every replica. */
@@ -107,6 +107,12 @@ public record CollectionCatalog(
     var copy = new Draft();
     copy.identities = newIdentities;
     copy.ended = newEnded;
+    return copy.build();
+  }
+
+  public CollectionCatalog withEntries(List<CollectionEntry> newEntries) {
+    var copy = new Draft();
+    copy.entries = newEntries;
     return copy.build();
   }
 
@@ -262,6 +268,7 @@ public record CollectionCatalog(
 
   /** A copy that is being changed. */
   private final class Draft {
+    List<CollectionEntry> entries = entries();
     Map<String, Integer> formerNames = formerNames();
     @Nullable CopyRecord copyRecord = copyRecord();
     Map<Integer, LineageIdentity> identities = identities();

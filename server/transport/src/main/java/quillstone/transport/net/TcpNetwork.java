@@ -50,6 +50,8 @@ public final class TcpNetwork implements Network, AutoCloseable {
     }
   }
 
+  private static final long MAX_CONTROL_BYTES = Math.min(1 << 20, Lane.CONTROL.share.bytes() / 16);
+
   private final NodeId self;
   private final SocketThreads threads;
   private final AddressBook addresses;
@@ -139,10 +141,23 @@ public final class TcpNetwork implements Network, AutoCloseable {
       ByteBuffer frame = Frames.encode(protocol.id(), protocol.codec(), message);
       messages.increment();
       bytes.increment(frame.remaining());
-      ThreadLoop sender = lane == Lane.BULK ? null : ThreadLoop.current();
-      link(sender == null ? new Shared(to, lane) : new Paired(to, sender, protocol.id(), lane))
-          .send(frame);
+      link(routeOf(to, protocol, lane, frame.remaining())).send(frame);
     };
+  }
+
+  /**
+   * A loop's rare large control message, such as a catalog, goes with the bulk. It would use up the
+   * budget for heartbeats until its peer had read it, and that peer's loop would have to decode it.
+   * The controllers' log needs its order, and is sent by no loop.
+   */
+  private static Route routeOf(NodeId to, Protocol<?> protocol, Lane lane, int bytes) {
+    ThreadLoop sender = lane == Lane.BULK ? null : ThreadLoop.current();
+    if (sender == null) {
+      return new Shared(to, lane);
+    }
+    return bytes > MAX_CONTROL_BYTES && protocol.traffic() == Protocol.Traffic.CONTROL
+        ? new Shared(to, Lane.BULK)
+        : new Paired(to, sender, protocol.id(), lane);
   }
 
   @Override

@@ -193,6 +193,37 @@ class TcpNetworkTest {
   }
 
   @Test
+  void aLargeControlMessageThatItsLoopHasYetToReadShutsOutNoOther() throws Exception {
+    var news = new Protocol<>(96, Protocol.Traffic.CONTROL, Codec.of(Note.class));
+    var stuck = new CompletableFuture<Void>();
+    try (var paused = new ThreadLoop("paused", failures::add)) {
+      Peer b = new Peer("b", freeAddress());
+      Peer c = new Peer("c", freeAddress());
+      Peer a = knowing(b);
+      a.tcp.learn(c.id, c.address);
+      b.network.listen(news, paused, (_, note) -> b.received.add(note));
+      c.network.listen(news, loop, (_, note) -> c.received.add(note));
+      var port = a.network.port(news);
+      loop.execute(() -> port.send(b.id, new Note(1, new byte[0])));
+      assertThat(b.next()).isEqualTo(1);
+
+      paused.execute(stuck::join);
+      try {
+        var catalog = new Note(2, new byte[(int) Lane.CONTROL.share.bytes()]);
+        loop.execute(
+            () -> {
+              port.send(b.id, catalog);
+              port.send(c.id, new Note(3, new byte[0]));
+            });
+        assertThat(c.next()).isEqualTo(3);
+      } finally {
+        stuck.complete(null);
+      }
+      assertThat(b.next()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void aLoopReachesOneThatListensLateOrHasRestarted() throws Exception {
     Peer b = new Peer("b", freeAddress());
     Peer a = knowing(b);
