@@ -12,9 +12,6 @@ import quillstone.store.disk.SegmentFile;
 public final class PoolStatus {
   private static final String BUDGET = "quillstone.index.memory.budget.bytes";
 
-  /** The JVM's own share has this much to spare. */
-  private static final long MIN_ALLOWED_BYTES = 48 << 20;
-
   private PoolStatus() {}
 
   /** Each of the stores that share a pool may call it. */
@@ -43,6 +40,6 @@ public final class PoolStatus {
   }
 
   static double allowedBytes(long budgetBytes) {
-    return Math.max(MIN_ALLOWED_BYTES, budgetBytes * (2.0 / 3));
+    return Math.max(1, budgetBytes * (2.0 / 3));
   }
 }

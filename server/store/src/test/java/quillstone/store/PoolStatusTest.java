@@ -3,7 +3,6 @@ package quillstone.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import quillstone.testkit.KnownBug;
 
 class PoolStatusTest {
   @Test
@@ -12,7 +11,6 @@ class PoolStatusTest {
   }
 
   @Test
-  @KnownBug("pinned-memory-exceeds-a-small-budget")
   void howeverSmallThatIs() {
     assertThat(PoolStatus.allowedBytes(26 << 20)).isLessThan(26 << 20);
   }

@@ -24,6 +24,12 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   /** What others may take between two looks at the memory, and room for files' unwritten pages. */
   private static final long MIN_MARGIN_BYTES = 96L << 20;
 
+  /**
+   * A container that just holds the heap and the JVM must still take puts. So the index may always
+   * have half of the memory that is in fact free, up to this.
+   */
+  private static final long SMALL_INDEX_BYTES = 72L << 20;
+
   /** This part of a large memory is left to the system's cache, through which sources are read. */
   private static final int CACHE_PART = 16;
 
@@ -59,14 +65,14 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     return mayOvercommit || spareBytes() >= 0;
   }
 
-  /** The most that the index's own memory may take. The JVM's share has a margin in it. */
+  /** What is planned for the index's own memory. The JVM's share has a margin in it. */
   public long indexBytes() {
     return Math.max(mayOvercommit ? limitBytes / 4 : 0, spareBytes());
   }
 
   /**
    * This process's {@link #indexBytes()}, or less if that would leave no margin beside what it and
-   * others have in fact taken.
+   * others have in fact taken. See {@link #SMALL_INDEX_BYTES} for where it is more.
    *
    * @param ownedBytes what the index has now
    */
@@ -87,7 +93,9 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
     long room =
         ownedBytes
             + (mayOvercommit ? availableBytes : Math.min(availableBytes, limitBytes - takenBytes));
-    return Math.clamp(indexShareOf(room), 0, indexBytes());
+    return Math.max(
+        Math.clamp(indexShareOf(room), 0, indexBytes()),
+        Math.clamp(room / 2, 0, SMALL_INDEX_BYTES));
   }
 
   /** What the JVM takes when its heap is full. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class MemoryPlanTest {
+  private static final long MB = 1 << 20;
   private static final long GB = 1 << 30;
   private static final long PLENTY = 100 * GB;
 
@@ -25,6 +26,16 @@ class MemoryPlanTest {
   @Test
   void itYieldsIfOtherProcessesFillTheMachine() {
     assertThat(plan.indexBytes(8 * GB, 12 * GB, 0)).isEqualTo(15 * GB / 2);
+  }
+
+  @Test
+  void aContainerThatJustHoldsTheJvmGivesItHalfOfWhatIsInFactFree() {
+    long limit = new MemoryPlan(0, GB, false).processBytes();
+    var tight = new MemoryPlan(limit, GB, false);
+
+    assertThat(tight.indexBytes(0, limit - 200 * MB, PLENTY)).isEqualTo(72 * MB);
+    assertThat(tight.indexBytes(20 * MB, limit - 40 * MB, PLENTY)).isEqualTo(30 * MB);
+    assertThat(tight.indexBytes(0, limit + MB, PLENTY)).isZero();
   }
 
   @Test
