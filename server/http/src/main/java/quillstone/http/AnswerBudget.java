@@ -3,6 +3,7 @@ package quillstone.http;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.concurrent.atomic.AtomicLong;
+import quillstone.model.runtime.HeapAccount;
 
 /**
  * Bounds the memory of answers, from when their parts are built until their last byte has left.
@@ -52,11 +53,12 @@ final class AnswerBudget {
         outgrown = true;
         throw tooLarge();
       }
-      long before = held.getAndUpdate(b -> exempt || b + moreBytes <= capacity ? b + moreBytes : b);
-      if (!exempt && before + moreBytes > capacity) {
+      long room = HeapAccount.OF_PROCESS.roomOf(capacity);
+      long before = held.getAndUpdate(b -> exempt || b + moreBytes <= room ? b + moreBytes : b);
+      if (!exempt && before + moreBytes > room) {
         lastRefusalNanos = clock.nanos();
         throw ApiException.overloaded(
-            "this node holds its limit of " + capacity + " bytes of responses: try again shortly");
+            "this node holds its limit of " + room + " bytes of responses: try again shortly");
       }
       bytes = totalBytes;
     }

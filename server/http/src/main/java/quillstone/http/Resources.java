@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.IdleThreads;
 import quillstone.transport.thread.SocketBeat;
 import quillstone.transport.thread.SocketThreads;
@@ -58,7 +59,10 @@ final class Resources implements AutoCloseable {
     // Every loop from the start: a connection's first request may have waited through a pause.
     group.forEach(loop -> watchForPauses((EventLoop) loop));
     for (Lane lane : Lane.values()) {
-      uploads.put(lane, new UploadBudget(lane, lane.roomBytes(bytesInFlight), clock, meters));
+      uploads.put(
+          lane,
+          new UploadBudget(
+              lane, lane.roomBytes(bytesInFlight), HeapAccount.OF_PROCESS, clock, meters));
       workers.put(lane, pool("http-" + lane.label().replace(' ', '-') + "-"));
     }
     searchAnswers = new AnswerBudget("search responses", bytesInFlight, clock, meters);

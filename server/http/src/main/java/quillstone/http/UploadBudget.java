@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.HeapAccount;
 
 /**
  * Bounds the memory of request bodies by making their senders wait. Once it is full, the server
@@ -21,6 +22,8 @@ final class UploadBudget {
   private static final long NEWS_GAP_NANOS = 1_000_000_000;
 
   private final long capacity;
+  private final HeapAccount heap;
+  private final boolean isOfLargePuts;
   private final ServerClock clock;
   private final boolean mayWait;
   private final NavigableSet<Share> waiting =
@@ -33,7 +36,10 @@ final class UploadBudget {
   private long lastShortNanos = Long.MIN_VALUE;
   private long nextNewsNanos = Long.MIN_VALUE;
 
-  UploadBudget(Lane lane, long capacity, ServerClock clock, MeterRegistry meters) {
+  UploadBudget(
+      Lane lane, long capacity, HeapAccount heap, ServerClock clock, MeterRegistry meters) {
+    this.heap = heap;
+    this.isOfLargePuts = lane == Lane.WRITES || lane == Lane.BULKS;
     this.clock = clock;
     String what = lane.label();
     this.mayWait = lane != Lane.SEARCHES;
@@ -59,6 +65,11 @@ final class UploadBudget {
   /** Whether a body waits, or one has had to wait or was refused since then. */
   synchronized boolean wasShortSince(long nanos) {
     return !waiting.isEmpty() || lastShortNanos >= nanos;
+  }
+
+  /** In a crowded heap large puts wait sooner, but none is refused sooner. */
+  private long room() {
+    return isOfLargePuts ? heap.roomOf(capacity) : capacity;
   }
 
   private void tellThoseWaiting() {
@@ -112,12 +123,13 @@ final class UploadBudget {
      */
     void growTo(long totalBytes, boolean moreToRead) {
       synchronized (UploadBudget.this) {
+        long room = room();
         heldBytes += Math.max(0, totalBytes - bytes);
         bytes = Math.max(bytes, totalBytes);
-        if (heldBytes > capacity && overdrawn == null) {
+        if (heldBytes > room && overdrawn == null) {
           overdrawn = this;
         }
-        boolean full = heldBytes > capacity && overdrawn != this;
+        boolean full = heldBytes > room && overdrawn != this;
         if (full) {
           lastShortNanos = clock.nanos();
         }
@@ -146,9 +158,10 @@ final class UploadBudget {
           // First, since one that is let go on may have to wait again at once.
           tellThoseWaiting();
         }
-        while (!waiting.isEmpty() && (heldBytes < capacity || overdrawn == null)) {
+        long room = room();
+        while (!waiting.isEmpty() && (heldBytes < room || overdrawn == null)) {
           Share oldest = waiting.removeFirst();
-          if (heldBytes >= capacity) {
+          if (heldBytes >= room) {
             overdrawn = oldest;
           }
           oldest.waits = false;

@@ -6,11 +6,17 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.util.concurrent.Ticker;
 import org.junit.jupiter.api.Test;
 import quillstone.http.UploadBudget.Share;
+import quillstone.model.runtime.HeapAccount;
 
 class UploadQueueTest {
+  private final HeapAccount heap = new HeapAccount(1000);
   private final UploadBudget budget =
       new UploadBudget(
-          Lane.BULKS, 100, new ServerClock(Ticker.newMockTicker()), new SimpleMeterRegistry());
+          Lane.BULKS,
+          100,
+          heap,
+          new ServerClock(Ticker.newMockTicker()),
+          new SimpleMeterRegistry());
   private final Share running = take(101, 0);
 
   @Test
@@ -35,6 +41,22 @@ class UploadQueueTest {
     leaving.release();
 
     assertThat(staying.takeNews()).isFalse();
+  }
+
+  @Test
+  void inACrowdedHeapBodiesComeOneAtATimeAndNoneIsRefused() {
+    heap.noteAlive(600, 0);
+    running.release();
+
+    Share first = take(30, 0);
+    Share second = take(30, 0);
+    Share third = take(30, 0);
+    assertThat(first.mustWait()).isFalse();
+    assertThat(second.mustWait()).isTrue();
+
+    first.release();
+    assertThat(second.mustWait()).isFalse();
+    assertThat(third.mustWait()).isTrue();
   }
 
   private Share take(long bytes, long waitedNanos) {

@@ -16,6 +16,7 @@ import quillstone.control.client.MemoryFile;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.RedactedFailure;
@@ -67,6 +68,8 @@ final class Machine {
     tcp = new TcpNetwork(identity, security, sockets, metrics);
     tcp.bind(config.listen());
     network = new FaultyNetwork(tcp, faults);
+    HeapWatch.start(HeapAccount.OF_PROCESS);
+    metrics.gauge("quillstone.heap.crowded", HeapAccount.OF_PROCESS, it -> it.isCrowded() ? 1 : 0);
     new JvmGcMetrics().bindTo(metrics);
     new JvmMemoryMetrics().bindTo(metrics);
     new JvmThreadMetrics().bindTo(metrics);

@@ -21,6 +21,7 @@ import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Beat;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.schema.CollectionEntry;
@@ -59,8 +60,9 @@ public final class Coordinator {
     for (Intent intent : Intent.values()) {
       allowances.put(
           intent,
-          new Allowance(
-              intent == Intent.READ ? settings.readBytes() : settings.coordinatorBytes()));
+          intent == Intent.READ
+              ? new Allowance(settings.readBytes(), HeapAccount.OF_PROCESS)
+              : new Allowance(settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();
     this.smallCalls = beat.to(loop, () -> {});

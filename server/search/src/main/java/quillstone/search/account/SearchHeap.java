@@ -1,6 +1,7 @@
 package quillstone.search.account;
 
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.HeapShare;
 
 /**
@@ -28,7 +29,7 @@ public final class SearchHeap {
 
   public SearchHeap(long heapBytes) {
     long share = HeapShare.SEARCHES.of(heapBytes);
-    shared = new Allowance(share - share / RESERVE_ONE_IN);
+    shared = new Allowance(share - share / RESERVE_ONE_IN, HeapAccount.OF_PROCESS);
     reserve = new Allowance(share / RESERVE_ONE_IN);
     mostForOneBytes = Math.min(MAX_ONE_SEARCH_BYTES, heapBytes / ONE_SEARCH_ONE_IN);
   }
