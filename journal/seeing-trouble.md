@@ -23,7 +23,7 @@ Segments span shards, so there is no size for one shard, and `primaries` is the 
 
 ## Certificates
 
-A node takes up new files only if the key fits the certificate and the authority's key is the one that it started with. A copy replaces the files one at a time, and a
+A node takes up new files only if the key fits the certificate and the certificate's authority is one that it trusts both before and after. So another authority comes in three steps: trust both, show the new one's certificate, drop the old one. A copy replaces the files one at a time, and a
 node that took up another authority early would lose its peers at the next reconnection. `--renew` keeps the authority's key for that reason.
 Keeping the key and the name was not enough, as a real handshake showed: a node's certificate also names its authority's serial number, so that stays too.
 

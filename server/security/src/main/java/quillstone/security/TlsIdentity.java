@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import quillstone.model.cluster.NodeId;
 import quillstone.transport.net.LinkSecurity;
 
@@ -21,7 +22,11 @@ final class TlsIdentity {
   private static final String TLS = "TLSv1.3";
 
   final X509Certificate certificate;
+  final List<X509Certificate> authorities;
+
+  /** The one that signed the certificate, or else the first. */
   final X509Certificate authority;
+
   final SslContext acceptedLinks;
   final SslContext dialledLinks;
   final SslContext https;
@@ -31,7 +36,8 @@ final class TlsIdentity {
     X509Certificate[] chain = Pem.readCertificates(folder.resolve(CERTIFICATE));
     X509Certificate[] trusted = Pem.readCertificates(folder.resolve(AUTHORITY));
     certificate = chain[0];
-    authority = trusted[0];
+    authorities = List.of(trusted);
+    authority = authorities.stream().filter(this::isSignedBy).findFirst().orElse(trusted[0]);
     key = Pem.readKey(folder.resolve(KEY));
     String subject = certificate.getSubjectX500Principal().getName();
     if (!subject.equals(LinkSecurity.subjectOf(self))) {
@@ -56,11 +62,11 @@ final class TlsIdentity {
 
   /** Fails unless peers and clients that took the earlier one will take this one. */
   void requireFitToReplace(TlsIdentity earlier) throws GeneralSecurityException {
-    if (!authority.getPublicKey().equals(earlier.authority.getPublicKey())) {
+    if (!isSignedBy(authority) || earlier.authorities.stream().noneMatch(this::isSignedBy)) {
       throw new GeneralSecurityException(
-          AUTHORITY + " is of another authority, which takes a restart");
+          "the authority that signed %s must be in %s both before and after a change: give every node both authorities first"
+              .formatted(CERTIFICATE, AUTHORITY));
     }
-    certificate.verify(authority.getPublicKey());
     certificate.checkValidity();
     var signature =
         Signature.getInstance(
@@ -70,6 +76,15 @@ final class TlsIdentity {
     signature.initVerify(certificate.getPublicKey());
     if (!signature.verify(signed)) {
       throw new GeneralSecurityException(KEY + " is not the key of " + CERTIFICATE);
+    }
+  }
+
+  private boolean isSignedBy(X509Certificate signer) {
+    try {
+      certificate.verify(signer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
     }
   }
 }

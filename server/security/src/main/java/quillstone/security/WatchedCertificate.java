@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -74,8 +75,8 @@ final class WatchedCertificate {
 
   void reread() {
     try {
-      if (differs(NodeCredentials.CERTIFICATE, served.certificate)
-          || differs(NodeCredentials.AUTHORITY, served.authority)) {
+      if (!read(NodeCredentials.CERTIFICATE).getFirst().equals(served.certificate)
+          || !read(NodeCredentials.AUTHORITY).equals(served.authorities)) {
         var renewed = new TlsIdentity(folder, self);
         renewed.requireFitToReplace(served);
         served = renewed;
@@ -90,8 +91,8 @@ final class WatchedCertificate {
     }
   }
 
-  private boolean differs(String file, X509Certificate known) throws IOException {
-    return !Pem.readCertificates(folder.resolve(file))[0].equals(known);
+  private List<X509Certificate> read(String file) throws IOException {
+    return List.of(Pem.readCertificates(folder.resolve(file)));
   }
 
   private static void showExpiry(

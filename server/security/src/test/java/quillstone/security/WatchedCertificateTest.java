@@ -2,6 +2,9 @@ package quillstone.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +54,53 @@ class WatchedCertificateTest {
     requireTrust(watched.served().authority, first);
   }
 
+  @Test
+  void anotherAuthorityTakesOverInThreeStepsInEachOfWhichLinksHold() throws Exception {
+    Path ours = folder.resolve("ours");
+    Path next = folder.resolve("next");
+    new Keyring(next).createIfAbsent();
+    TlsIdentity before = watched.served();
+
+    Files.writeString(
+        folder.resolve("ca.pem"),
+        Files.readString(ours.resolve("ca.pem")) + Files.readString(next.resolve("ca.pem")));
+    TlsIdentity trustingBoth = reread();
+    for (String name : List.of("ca.pem", "ca.key")) {
+      Files.write(ours.resolve(name), Files.readAllBytes(next.resolve(name)));
+    }
+    keyring.renew();
+    copy(keyring, "node.pem", "node.key");
+    TlsIdentity signedAnew = reread();
+    copy(keyring, "ca.pem");
+    TlsIdentity after = reread();
+
+    assertThat(link(before, trustingBoth)).isTrue();
+    assertThat(link(trustingBoth, signedAnew)).isTrue();
+    assertThat(link(signedAnew, trustingBoth)).isTrue();
+    assertThat(link(after, signedAnew)).isTrue();
+    assertThat(link(trustingBoth, after)).isFalse();
+  }
+
+  /** Whether a handshake succeeds at both ends. */
+  private static boolean link(TlsIdentity caller, TlsIdentity listener) {
+    SslHandler dialled = caller.dialledLinks.newHandler(ByteBufAllocator.DEFAULT);
+    SslHandler accepted = listener.acceptedLinks.newHandler(ByteBufAllocator.DEFAULT);
+    var one = new EmbeddedChannel(dialled);
+    var other = new EmbeddedChannel(accepted);
+    while (!one.outboundMessages().isEmpty()) {
+      pass(one, other);
+      pass(other, one);
+    }
+    return dialled.handshakeFuture().isSuccess() && accepted.handshakeFuture().isSuccess();
+  }
+
+  private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+    for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
+      to.pipeline().fireChannelRead(bytes).fireChannelReadComplete();
+      to.runPendingTasks();
+    }
+  }
+
   private static void requireTrust(X509Certificate authority, X509Certificate node)
       throws Exception {
     var rules = new PKIXParameters(Set.of(new TrustAnchor(authority, null)));
@@ -89,8 +139,12 @@ class WatchedCertificateTest {
   }
 
   private X509Certificate served() {
+    return reread().certificate;
+  }
+
+  private TlsIdentity reread() {
     watched.reread();
-    return watched.served().certificate;
+    return watched.served();
   }
 
   private Keyring keyring(String name) throws IOException {
