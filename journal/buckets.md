@@ -41,6 +41,13 @@ A restore verifies every object, and reads it again to write it. From a disk tha
 
 255 MB of real text, with the cluster, SeaweedFS and the command on four shared cores, by turns. Four backups took 18.2, 9.6, 6.6 and 22.4 s to a folder, and 19.9, 8.5, 11.8 and 37.8 s to the bucket. Two restores took 50.9 and 43.3 s from the folder, and 56.0 and 47.0 s from the bucket. The machine was busy, so the backups' ratio, 56 to 113%, shows little. The bucket costs the command 1 to 5 s more of CPU.
 
+Later runs had 456 MB of real text, which is 159 MB in a backup, on four cores by turns.
+
+| seconds | folder | bucket | the bucket's speed |
+| --- | --- | --- | --- |
+| A backup | 21.3, 12.1, 12.2 | 22.2, 14.5, 15.2 | 96, 83 and 80% |
+| A restore | 32.9, 29.5 | 32.9, 29.7 | 100 and 99% |
+
 ## Details of the behaviour
 
 A request is retried for about a minute. Each shard that is written at once takes up to 32 MB of heap. A completed backup removes what interrupted commands left below its path.

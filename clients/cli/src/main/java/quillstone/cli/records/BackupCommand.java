@@ -113,25 +113,25 @@ public final class BackupCommand implements Callable<Integer> {
               }
             }
           });
+      var turns = new ReadingTurns(parallel == null ? readersFor(session, share) : parallel);
       ParallelWork.forEach(
           shards,
-          parallel == null
-              ? Math.clamp(
-                  session.dataNodes() / NODES_PER_READER / share.of(), 1, ParallelWork.MAX_PARALLEL)
-              : parallel,
+          turns.threads(),
           shard -> {
             if (share.has(shard) && isToBeRead(notes[shard], export)) {
               if (base != null) {
                 base.verifyIds(shard);
                 base.verify(shard);
               }
-              notes[shard] =
-                  folder.write(
-                      shard,
-                      base,
-                      subject,
-                      export.origin(),
-                      (id, known) -> read(export, new Key(shard, id), known, tally));
+              try (var turn = turns.await()) {
+                notes[shard] =
+                    folder.write(
+                        shard,
+                        base,
+                        subject,
+                        export.origin(),
+                        (id, known) -> read(export, new Key(shard, id), known, tally, turn));
+              }
             }
           });
       Origin origin = worstOf(export.origin(), notes);
@@ -148,6 +148,12 @@ public final class BackupCommand implements Callable<Integer> {
       LeftOutCopies.requireNone(origin, "the backup is written, but", LeftOutCopies.EXPORT_AGAIN);
     }
     return 0;
+  }
+
+  private static int readersFor(Session session, ShardShare share)
+      throws IOException, InterruptedException {
+    return Math.clamp(
+        session.dataNodes() / NODES_PER_READER / share.of(), 1, ParallelWork.MAX_PARALLEL);
   }
 
   /** A shard that lacked a copy's writes is read again, once no copy is left out. */
@@ -248,10 +254,14 @@ public final class BackupCommand implements Callable<Integer> {
         manifest.total(Part::takedowns));
   }
 
-  private static BackupPage read(Export export, Key after, KnownVersions known, Tally tally)
+  private static BackupPage read(
+      Export export, Key after, KnownVersions known, Tally tally, ReadingTurns.Turn turn)
       throws IOException, InterruptedException {
     var page = BackupPage.decode(export.backupPage(Page.cursor(after), known).body());
     tally.done(page.changed().writes().size());
+    if (page.changed().last()) {
+      turn.close();
+    }
     return page;
   }
 }
