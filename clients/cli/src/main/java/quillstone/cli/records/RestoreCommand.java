@@ -214,7 +214,10 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Manifest manifest = backup.manifest();
     Session session = requests.session();
-    var tally = new Tally("restored");
+    long removals =
+        manifest.total(Manifest.Part::deletions) + manifest.total(Manifest.Part::takedowns);
+    var tally =
+        new Tally(removals == 0 ? "restored" : "restored, counting deletions and takedowns");
     UnboundRestoreCheck.requireAllFromBackup(requests.unboundWrites(), backup, path.toString());
     ShardShare share = part == null ? ShardShare.ALL : part;
     int writers =

@@ -98,7 +98,7 @@ final class Recovery implements Duty {
     }
     return silent.isEmpty()
         ? "no replica can show that it has every acknowledged write; only an override can go on"
-        : "cannot tell whether it has every acknowledged write without one of " + silent;
+        : "waiting to check its copy against one of " + silent;
   }
 
   private List<NodeId> sources() {
