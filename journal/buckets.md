@@ -48,6 +48,8 @@ Later runs had 456 MB of real text, which is 159 MB in a backup, on four cores b
 | A backup | 21.3, 12.1, 12.2 | 22.2, 14.5, 15.2 | 96, 83 and 80% |
 | A restore | 32.9, 29.5 | 32.9, 29.7 | 100 and 99% |
 
+Since then the next shard is read while the last is committed (`ReadingTurns`). Its gain has not been measured.
+
 ## Details of the behaviour
 
 A request is retried for about a minute. Each shard that is written at once takes up to 32 MB of heap. A completed backup removes what interrupted commands left below its path.

@@ -23,6 +23,10 @@ No change to the product was needed for it to pass.
 `RecordedBytesTest`, `RecordedTasksTest` and `RecordedCursorTest` hold the hand-written codecs to recorded bytes, both ways.
 The score cursor is among them although no node sends it to another: a client carries it from one coordinator to the next.
 
+## From release 0.5
+
+Four nodes of `622e13dd` went to this release in turn, under `check-promises remote --rate 120 --keys 8192`, on four busy cores. No promise was broken in 65,859 answers, 24,899 of them to writes, and the feature version rose from 7 to 8. The checker does not heed readiness, so the node that was starting refused its quarter. A backup and a list of the earlier release then restored whole.
+
 ## What is not shown
 
 The second build stores nothing new. A release that raises a stored format still leaves a node no way back but an empty folder,

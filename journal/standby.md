@@ -45,8 +45,17 @@ All on one machine, with both sites and the client on four shared cores.
 | --- | --- |
 | 20 kills of the whole first site, with 300 takedowns offered a second | None of the acknowledged was served after the restore. 9 runs acknowledged over 280 a second, and 11 ran cold or beside a build, at 23 to 214. |
 | A takedown's median at 300 a second, over a round trip of 50 ms | 92 to 119 ms, against 3 to 5 with no standby. The p99 was 149 to 191. That was with 8 requests out at once, which that rate fills, so there are now 16. |
+| 20 more, by `perf/scripts/site-loss`, over a round trip of 50 ms | All acknowledged 297 to 322 a second in their last 5 s. None of the 50,909 acknowledged was served, and no other document was lost. |
+| A takedown's median at that rate, after 50 s of it | 88 ms, against 7 with no standby. So it adds 81, where two round trips and 20 ms are 120. The p99 was 322, against 33. |
+| The same over a round trip of 2 ms | 314 ms against 13, while other programs and the host took over half of the cores. So the 20 ms have not been shown by themselves. |
 | Simulated drills, with cuts, pauses and old disks | None of 10,000 lost a promised takedown: `StandbyDrillsTest` with `-Dseed=1000 -Dseeds=10000` on `3615f2b4`, in 28 minutes of CPU. |
 | `StandbyDrillsTest` without one rule | It fails without the sweep, the copy at a join, the wait before `erased`, the wait before `whole`, or the look at the fence after a write. |
+
+Six new JVMs fill four cores, and their compilers take two fifths of that. So a first site needs 1 to 11 s to hold the rate, and has a median of 170 to 470 ms then. In three drills, 2 to 33 takedowns got the 500 of a standby that is late. The earlier drills did not wait for the rate, and this script does.
+
+## The link's key
+
+After a drill's load it was in the controllers' logs and the data nodes' catalog files, which other users cannot read. It was in no log, backup or answer of 21 routes, nor in the errors for four malformed links. To take it out of the ledger, every coordinator would need a file, or a secret to unseal it with, and nodes share none outside the ledger.
 
 ## Wrong guesses
 
