@@ -36,3 +36,30 @@ A query took 630 µs in the search threads and 447 outside them, or 800 and 497 
 | CPU for a query at 13,000, ms | 1.86 to 1.87 | 1.53 to 1.60 |
 
 **The load is a sixth slower, and the cause is not known.** We blamed the compilers' head start and limited it to nodes that search, which did not mend it. Neither build met a rate with faults. Six nodes are two leaves, so they send no pilot.
+
+## A cold step, and a minute of faults
+
+`01898bf2` by turns with release 0.5 (`622e13dd`), three runs each, on 32 cores with 6 nodes and 1 million documents. Each build had its own driver. Every answer was checked, and five audited in each run.
+
+```sh
+perf/scripts/steps --docs 1000000 --audit 5 unique:18:6:14000 unique+faults:6:60:13000 unique:2:7:18000,21000
+```
+
+The first step begins about 20 s after the load, and the faults about 35 s after it. Every run had the same six pauses, of 138 to 353 ms. Cells are the share that was good, the p99 of writes in ms, and ms of CPU a query. Bold steps were met. The rows are in the order of the runs.
+
+| build | s that the cores waited for their host | load, a second | 14,000, cold, 6 s | 13,000, slow shards and pauses, 60 s | 18,000, 7 s | 21,000, 7 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 | 284 | 45,507 | 52.4%, 237, 1.96 | 76.4%, 356, 1.84 | 45.7%, 1,417, 1.18 | 76.6%, 293, 1.14 |
+| `01898bf2` | 3.7 | 45,696 | 85.8%, 537, 1.93 | 99.60%, 140, 1.46 | **100%**, 73, 0.88 | **100%**, 137, 1.01 |
+| 0.5 | 0.7 | 55,718 | 86.4%, 227, 2.08 | 97.82%, 122, 1.72 | **100%**, 69, 1.17 | **100%**, 122, 1.09 |
+| `01898bf2` | 16.6 | 51,749 | 88.1%, 279, 2.05 | 96.39%, 193, 1.85 | 94.1%, 303, 1.14 | 97.9%, 162, 1.05 |
+| 0.5 | 0.7 | 56,137 | 92.6%, 213, 2.07 | 99.26%, 126, 1.75 | **100%**, 69, 1.17 | **100%**, 120, 1.12 |
+| `01898bf2` | 1.0 | 54,715 | 96.9%, 239, 1.96 | 99.44%, 143, 1.50 | **100%**, 72, 0.89 | **100%**, 127, 0.97 |
+
+The points below compare the two quietest runs of each build.
+
+- **Neither build held 13,000 with faults, so no gain in goodput is shown.** The new build's misses came in the first 4 s: 3,089 of 3,092, and all 4,352. The pauses cost it next to nothing. Whether the nodes were still cold from the load or only new to slow shards is not known. The release's misses were not kept by the second. In the new build's other run, misses went on for 40 s.
+- **Neither met 14,000 when cold,** which is two thirds of a rate that both meet when warm. A cold query costs about twice the CPU.
+- With no fault both met 21,000, the highest rate offered, so these steps do not tell their goodputs apart. The release's miss of 18,000 in the last section came 45 s after the load, and this step about 100 s after it.
+- A query costs 0.76 of the release's CPU at 18,000, 0.90 at 21,000, and 0.85 with faults. Its median at 18,000 is 20 to 21 ms, against 13.
+- The load ran at 0.82 and 0.98 of the release's speed. The slower one was the build's first run, and the release's first was as slow, on a busy host.
