@@ -131,7 +131,7 @@ public final class PutValidator {
     if (!sameMapping
         || put.fields() < 0
         || put.fields() > mapping.added().size()
-        || !mapping.rules().watched().isEmpty()) {
+        || watchedNameIn(put.body()) != null) {
       return check(put, validation);
     }
     Write restored = checkAsIndexed(put, validation);
@@ -166,15 +166,23 @@ public final class PutValidator {
   /** This one, or that of the mapping with the source's unknown fields. */
   private PutValidator fitted(byte[] source, Consumer<SourceParser> validation) {
     validate(parser, validation);
-    for (String name : mapping.rules().watched().keySet()) {
-      if (SourceFilter.hasValueAt(name, source)) {
-        return unwatched.get(name).fitted(source, validation);
-      }
+    String watched = watchedNameIn(source);
+    if (watched != null) {
+      return unwatched.get(watched).fitted(source, validation);
     }
     ObjectNode lacking = unknown == null ? null : unknown.of(source);
     return lacking == null || lacking.isEmpty()
         ? this
         : extensions.get(lacking).fitted(source, validation);
+  }
+
+  private @Nullable String watchedNameIn(byte[] source) {
+    for (String name : mapping.rules().watched().keySet()) {
+      if (SourceFilter.hasValueAt(name, source)) {
+        return name;
+      }
+    }
+    return null;
   }
 
   private PutValidator with(ObjectNode properties) {

@@ -93,6 +93,17 @@ class NewFieldAliasesTest {
   }
 
   @Test
+  void aWatchKeepsOutNoRestoredPutThatIsOlderThanAField() {
+    replicas.edit(it -> extend(it, "{'properties': {'year': {'type': 'long'}}}"));
+    var _ = checked();
+    var puts = new PutValidator(replicas.mapping());
+
+    assertThat(puts.checkRestored(put("{'year': 'unknown'}").withFields(0), true).fields())
+        .isZero();
+    assertThat(puts.checkRestored(SEALED.withFields(0), true)).matches(PutValidator::awaitsFields);
+  }
+
+  @Test
   void anIndexThatBeginsToStoreUnknownFieldsDuringTheCallGetsNoUncheckedAlias() {
     replicas.edit(
         _ ->
