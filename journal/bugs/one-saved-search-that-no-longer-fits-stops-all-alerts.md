@@ -10,4 +10,6 @@
 | Call the answer partial | That is an error by default, and a client that tries again never gets another. |
 | **Chosen:** name it in `_shards.failures`, count its shard in `_shards.failed`, and give the other hits | A program that looks at neither misses that one reader's alerts. |
 
+A client that has forbidden partial answers, or whose `filter_path` may drop both fields, at first missed such an alert with no sign of it. It gets the 400 instead.
+
 Only candidates are reported, so an alias's filter hides these as it does hits. `AliasFiltersTest.aSavedSearchThatNewFieldsPushPastALimitIsNamedAndStopsNoOther`.

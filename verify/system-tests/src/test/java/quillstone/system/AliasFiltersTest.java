@@ -332,11 +332,20 @@ class AliasFiltersTest {
     String percolate =
         "{'query': {'percolate': {'field': 'q', 'document': {'a': 'lease', 'c': 'w1'}}}}";
 
-    assertThat(calls.ids("crowded", percolate)).containsExactly("plain");
+    assertThat(
+            calls.ok("POST /crowded/_search", percolate).at("/hits/hits").findValuesAsText("_id"))
+        .containsExactly("plain");
     for (String call : List.of("_search", "_count")) {
       assertThat(calls.send("POST /crowded/" + call, percolate).text())
           .contains(
               "\"failed\":1", "\"skipped_searches\":1", "saved search [wide] could not be run");
+      for (String strict : List.of("allow_partial_search_results=false", "filter_path=hits")) {
+        var refusal = calls.send("POST /crowded/" + call + "?" + strict, percolate);
+        assertThat(refusal.status()).as(call + "?" + strict).isEqualTo(400);
+        assertThat(refusal.text()).contains("saved search [wide] could not be run");
+      }
+      String lenient = "?filter_path=hits&allow_partial_search_results=true";
+      assertThat(calls.send("POST /crowded/" + call + lenient, percolate).status()).isEqualTo(200);
     }
     assertThat(calls.send("POST /crowded-open/_search", percolate).text())
         .contains("\"failed\":0")

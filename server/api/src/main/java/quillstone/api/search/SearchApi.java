@@ -190,6 +190,7 @@ public final class SearchApi {
   }
 
   private static Result countOf(SearchPlan plan, Answer.Found found) {
+    plan.skipped().requireAllowedBy(plan.request().policy());
     return new Result(
         200,
         0,

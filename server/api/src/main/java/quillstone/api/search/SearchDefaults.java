@@ -41,7 +41,7 @@ public record SearchDefaults(Duration timeout, boolean allowPartial) {
 
   SearchPolicy forSearch() {
     return new SearchPolicy(
-        timeout, false, false, allowPartial ? Partials.WITH_A_SHARD : Partials.NONE);
+        timeout, false, false, allowPartial ? Partials.WITH_A_SHARD : Partials.STRICT);
   }
 
   /** Clients read a count's number and nothing else, so a partial one would pass for the whole. */

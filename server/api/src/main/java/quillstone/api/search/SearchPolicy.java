@@ -29,6 +29,9 @@ record SearchPolicy(
 
   /** The partial answers that get a 200. Any other is an error that carries its coverage. */
   enum Partials {
+    /** None, nor one that has skipped a saved search. Its client asked, or could not tell. */
+    STRICT,
+
     NONE,
 
     /** A page with no hit would end a walk, and has no {@code sort} to say that it was partial. */
@@ -59,14 +62,13 @@ record SearchPolicy(
             : options
                 .choice("search_type", "query_then_fetch", "dfs_query_then_fetch")
                 .startsWith("dfs");
-    Partials asked = options.flag(ALLOW_PARTIAL, false) ? Partials.ALL : Partials.NONE;
-    SearchPolicy policy =
-        new SearchPolicy(
-            timeout, namesTimeout, fresh, options.text(ALLOW_PARTIAL) == null ? partials : asked);
+    Partials asked = options.flag(ALLOW_PARTIAL, false) ? Partials.ALL : Partials.STRICT;
+    Partials wanted = options.text(ALLOW_PARTIAL) == null ? partials : asked;
     // A filter may drop all that says that an answer is partial.
     boolean filtered =
         options instanceof Parameters url && !url.list(PathFilter.PARAMETER).isEmpty();
-    return (filtered ? policy.narrowedTo(Partials.NONE) : policy).timedBy(options);
+    Partials allowed = filtered && wanted != Partials.ALL ? Partials.STRICT : wanted;
+    return new SearchPolicy(timeout, namesTimeout, fresh, allowed).timedBy(options);
   }
 
   /** With the {@code timeout} of these options, if they name one. */
@@ -96,7 +98,7 @@ record SearchPolicy(
   boolean allows(Answer.Found found) {
     return !found.coverage().partial()
         || switch (partials) {
-          case NONE -> false;
+          case STRICT, NONE -> false;
           case WITH_A_HIT -> !found.ranked().hits().isEmpty();
           case WITH_A_SHARD -> found.coverage().anyAnswered();
           case ALL -> true;

@@ -39,6 +39,7 @@ record SearchResult(
       SearchPlan plan, Answer.Found found, LongSupplier tookMillis, LongConsumer charge) {
     SearchRequest request = plan.request();
     TermsCursor.requireSame(request, found);
+    plan.skipped().requireAllowedBy(request.policy());
     Finding.Ranked all = found.ranked();
     SearchAggregations.Chosen chosen =
         request

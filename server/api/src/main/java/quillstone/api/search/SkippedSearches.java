@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import quillstone.http.ApiException;
 
 /**
  * The saved searches that might have matched a percolated document, and could not be run. Owned by
@@ -20,7 +21,11 @@ final class SkippedSearches {
 
   private record Place(String index, int shard) {}
 
-  private record Skipped(Place place, String id, String reason) {}
+  private record Skipped(Place place, String id, String reason) {
+    String message() {
+      return "saved search [%s] could not be run: %s".formatted(id, reason);
+    }
+  }
 
   private final List<Skipped> named = new ArrayList<>(0);
   private final Set<Place> shards = new HashSet<>();
@@ -32,6 +37,15 @@ final class SkippedSearches {
     if (++count <= MAX_NAMED) {
       named.add(
           new Skipped(place, id, reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS))));
+    }
+  }
+
+  /** It throws a 400, since another try would skip the same. */
+  void requireAllowedBy(SearchPolicy policy) {
+    if (count > 0 && policy.partials() == SearchPolicy.Partials.STRICT) {
+      throw ApiException.badRequest(
+          named.getFirst().message()
+              + ". Edit or delete it, or set [allow_partial_search_results] to go on without it");
     }
   }
 
@@ -52,8 +66,7 @@ final class SkippedSearches {
       json.writeStringField("index", each.place.index);
       json.writeObjectFieldStart("reason");
       json.writeStringField("type", "saved_search_exception");
-      json.writeStringField(
-          "reason", "saved search [%s] could not be run: %s".formatted(each.id, each.reason));
+      json.writeStringField("reason", each.message());
       json.writeStringField("id", each.id);
       json.writeEndObject();
       json.writeEndObject();
