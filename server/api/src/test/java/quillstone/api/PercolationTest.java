@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -288,6 +289,41 @@ class PercolationTest {
     }
   }
 
+  /** The search that Bob has for a moment does not match. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchThatIsOffThePageCountsOnlyAsItWasWhenItMatched(boolean filters) throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      String owned = "{\"owner\": \"%s\", \"query\": {\"match\": {\"body\": \"%s\"}}}";
+      String anns = owned.formatted("ann", "lease");
+      ok(alerts.call("PUT /archive/_doc/1", anns));
+      var _ = writeBeforeEachRound(alerts, List.of("", owned.formatted("bob", "harbour"), anns));
+      String percolate = "{'percolate': {'field': 'query', 'document': {'body': 'lease rent'}}}";
+      String search =
+          filters
+              ? "{'size': 0, 'query': {'bool': {'filter': [%s, {'term': {'owner': 'bob'}}]}}}"
+              : "{'size': 0, 'query': %s, 'aggs': {'owners': {'terms': {'field': 'owner'}}}}";
+
+      Reply answer = ok(alerts.call("POST /archive/_search", search.formatted(percolate)));
+
+      assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(filters ? 0 : 1);
+      assertThat(answer.at("/aggregations").findValuesAsText("key"))
+          .isEqualTo(filters ? List.of() : List.of("ann"));
+    }
+  }
+
+  @Test
+  void aSearchOfNothingButTheMatchesCountsNoEdits() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", saved("lease")));
+      var facets = new AtomicInteger();
+      alerts.archive.onSearch = search -> facets.addAndGet(search.facets().size());
+
+      assertThat(slotsOfTheFirstHit(alerts, List.of("{'body': 'lease'}"))).isEqualTo("[0]");
+      assertThat(facets).hasValue(0);
+    }
+  }
+
   @Test
   void aPartialAnswerShowsNoSearchThatHasCeasedToMatch() throws IOException {
     try (var alerts = MappedIndex.of(MAPPING)) {
@@ -376,13 +412,18 @@ class PercolationTest {
 
   /** Saves search 1 for each word in turn, unless that is empty, and counts the rounds. */
   private static AtomicInteger editBeforeEachRound(MappedIndex alerts, String... words) {
+    return writeBeforeEachRound(
+        alerts, Stream.of(words).map(word -> word.isEmpty() ? "" : saved(word)).toList());
+  }
+
+  private static AtomicInteger writeBeforeEachRound(MappedIndex alerts, List<String> sources) {
     var rounds = new AtomicInteger();
     alerts.archive.onSearch =
         _ -> {
           int round = rounds.getAndIncrement();
-          if (round < words.length && !words[round].isEmpty()) {
+          if (round < sources.size() && !sources.get(round).isEmpty()) {
             alerts.archive.afterReads.add(
-                new Write(Action.PUT, "1", 0, saved(words[round]).getBytes(UTF_8)));
+                new Write(Action.PUT, "1", 0, sources.get(round).getBytes(UTF_8)));
             var _ = alerts.archive.get(List.of("1"), 0);
           }
         };

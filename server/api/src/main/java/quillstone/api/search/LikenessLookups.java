@@ -66,6 +66,15 @@ final class LikenessLookups {
     return percolations;
   }
 
+  /** The indices, {@linkplain Percolation#watching watched} for edits of saved searches. */
+  List<Index> watching(List<Index> searched) {
+    List<Index> watched = searched;
+    for (Percolation each : percolations) {
+      watched = watched.stream().map(each::watching).toList();
+    }
+    return watched;
+  }
+
   /** What each {@code _index} was taken to stand for. */
   Map<IndexSelection, List<Index>> named() {
     return named;

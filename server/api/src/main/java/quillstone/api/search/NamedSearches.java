@@ -93,7 +93,10 @@ record NamedSearches(
                 SearchPlan plan =
                     InnerHitSearches.addTo(
                         SearchPlan.of(
-                            held.charging(chosen), indices.gate(), lookups::sourceFor, read),
+                            lookups.watching(held.charging(chosen)),
+                            indices.gate(),
+                            lookups::sourceFor,
+                            read),
                         request.clock()::nanos);
                 plan = TopHitSearches.addTo(plan, request.clock()::nanos);
                 boolean openEnded = !chosen.isEmpty() && selection.isOpenEnded(names);

@@ -66,6 +66,7 @@ final class Percolation {
 
   private final Map<String, Alert> matchesById = new LinkedHashMap<>();
   private @Nullable HeldDocuments documents;
+  private @Nullable EditWatch watch;
   private boolean finished;
 
   Percolation(Index index, Percolate clause) {
@@ -136,6 +137,20 @@ final class Percolation {
 
   void finish() {
     finished = true;
+    if (!matchesById.isEmpty()) {
+      watch = new EditWatch(requireNonNull(matches()), except(ids(), digests()));
+    }
+  }
+
+  /** The index, searched so that this learns if it {@link #countedAnEdit}. */
+  Index watching(Index searched) {
+    return watch == null || searched.entry().id() != index.entry().id()
+        ? searched
+        : searched.searchedBy(watch.around(searched.searches()));
+  }
+
+  boolean countedAnEdit() {
+    return watch != null && watch.sawEdit();
   }
 
   /**

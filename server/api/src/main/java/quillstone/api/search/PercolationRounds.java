@@ -191,6 +191,9 @@ final class PercolationRounds {
       return onWorker(next);
     }
     Percolation each = lookups.percolations().get(place);
+    if (each.countedAnEdit()) {
+      return CompletableFuture.failedFuture(Indices.changed());
+    }
     List<Hit> rewritten = each.rewritten(answer.shownOf(each.index));
     // A shard that is down takes all the time, so a partial answer has no further round.
     Query recheck = answer.found.coverage().partial() ? null : each.recheck(rewritten);

@@ -86,6 +86,12 @@ public record Search(
     return copy.build();
   }
 
+  public Search withFacets(List<Facet> others) {
+    var copy = new Draft(this);
+    copy.facets = others;
+    return copy.build();
+  }
+
   /** The same search for only its hits, with no counts. */
   public Search uncounted() {
     var copy = new Draft(this);
