@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
 import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.D;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.K;
 import static quillstone.simulation.Script.X;
@@ -19,16 +20,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
 import quillstone.simulation.oracle.Filing;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** Writes of one id that overtake each other, also while only two replicas can say who did. */
@@ -162,13 +164,28 @@ class OvertakenWritesTest {
   }
 
   @Test
-  @KnownBug("two-puts-say-created-after-a-disk-is-lost")
   void norIfItIsThenSettledByOneOfThemAndTheReplicaThatKeptIt() {
     loseAPutAndCreateAgain(
         () -> {
           restartAll(B);
           s.fabric.drop(sentBy(X).and(to(C)));
         });
+  }
+
+  /** D has never restarted, and knows of no claim. */
+  @Test
+  void norIfOneOfThemThenLeavesItsSeatToANewcomer() {
+    loseAPutAndCreateAgain(
+        () -> {
+          moveToD(B);
+          s.fabric.drop(sentBy(X).and(to(C)));
+        });
+  }
+
+  private void moveToD(NodeId from) {
+    var move = new ShardCommand.BeginMove(Script.SHARD, from, D);
+    s.world.await(s.cluster.node(Y).control().submit(move, SECONDS));
+    s.await(() -> s.serves(D));
   }
 
   private void restartAll(NodeId... nodes) {
@@ -178,7 +195,7 @@ class OvertakenWritesTest {
 
   private void loseAPutAndCreateAgain(Runnable afterwards) {
     s.world.runFor(SECONDS);
-    s.fabric.drop(any(Request.Fetch.class));
+    s.fabric.drop(any(Request.Fetch.class).and(sentBy(A, B, C)));
     Fabric.Rule notC = s.fabric.drop(sentBy(X).and(to(C)));
     Fabric.Rule noMark = s.fabric.drop(sentBy(X).and(to(K)));
     Write lost = s.put();
@@ -239,6 +256,50 @@ class OvertakenWritesTest {
 
     assertThat(s.world.await(first))
         .matches(put -> put instanceof Outcome.Written written && !written.wasLive());
+  }
+
+  /** Had it no credit, the delete would leave it with no true answer. */
+  @Test
+  void aCreationWaitsForTheWordOfTheThirdReplicaIfOneThatHadItRestarts() {
+    createAndDeleteBeforeItIsSettled(
+        () -> {
+          restartAll(B);
+          Fabric.Rule slow = s.fabric.hold(any(Request.Store.class).and(to(C)));
+          return () -> {
+            s.await(() -> slow.count() > 0);
+            s.world.runFor(90 * MILLIS);
+            slow.lift();
+          };
+        });
+  }
+
+  @Test
+  void aCreationKeepsItsCreditThoughOneThatHadItMovesAndTheThirdIsAway() {
+    createAndDeleteBeforeItIsSettled(
+        () -> {
+          moveToD(B);
+          s.fabric.drop(sentBy(X).and(to(C)));
+          return () -> {};
+        });
+  }
+
+  /** The fault gives what is to happen once the put is sent again. */
+  private void createAndDeleteBeforeItIsSettled(Supplier<Runnable> fault) {
+    s.world.runFor(SECONDS);
+    Fabric.Rule notC = s.fabric.drop(sentBy(X).and(to(C)));
+    Fabric.Rule noMark = s.fabric.drop(sentBy(X).and(to(K)));
+    Write put = s.put();
+    var first = begin(X, put);
+    s.world.runFor(100 * MILLIS);
+    Fabric.Rule notAgain = s.fabric.drop(carrying(put).and(sentBy(X)));
+    s.world.await(begin(Y, s.delete()));
+    Runnable afterwards = fault.get();
+
+    List.of(notC, noMark, notAgain).forEach(Fabric.Rule::lift);
+    afterwards.run();
+
+    assertThat(s.world.await(first))
+        .matches(answer -> answer instanceof Outcome.Written written && !written.wasLive());
   }
 
   /**

@@ -7,11 +7,9 @@ import static quillstone.control.shards.Group.REPLICAS;
 import static quillstone.replication.message.Request.ExistenceClaim.LONGEST_PAUSE_NANOS;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
@@ -212,16 +210,16 @@ final class Claimant {
    *
    * <p>That holds only if they keep it. Until it is settled, one that loses its disk can recover
    * without it, from the third, and those two can clear a rival. So the word of an ended view
-   * stands only if the round that settles the write has a witness, and names no rival. A witness
-   * with unbroken memory cannot have cleared one, and may only have dropped the claims.
+   * stands only if, in the round that settles the write, two unbroken replicas deny that: each by
+   * having been a witness, or by naming no rival. One of any two would have had to clear it.
    *
    * @param remembering those that have stored it, and have served since its claim
-   * @param running those that have stored it, and have not restarted since. A later ballot may keep
-   *     one from showing that it remembers
+   * @param unbroken those that have stored it, and whose seats can have lost nothing since. A later
+   *     ballot or a move may keep one from showing that it remembers
    */
   void stored(
       Set<NodeId> remembering,
-      Supplier<List<NodeId>> running,
+      Set<NodeId> unbroken,
       Map<NodeId, Overtaken> overtaken,
       boolean settled) {
     if (credit == Credit.EARNED) {
@@ -229,23 +227,17 @@ final class Claimant {
     }
     int present = 0;
     for (NodeId node : remembering) {
-      Overtaken report = overtaken.get(node);
-      if ((report == null || !report.hasRival()) && !witnesses.contains(node)) {
+      if (!namesRival(overtaken.get(node)) && !witnesses.contains(node)) {
         witnesses.add(node);
       }
       present += witnesses.contains(node) ? 1 : 0;
     }
-    boolean disputed = false;
-    for (var report : overtaken.entrySet()) {
-      NodeId node = report.getKey();
-      disputed |=
-          report.getValue().hasRival() && !(witnesses.contains(node) && remembering.contains(node));
+    int denials = 0;
+    for (NodeId node : unbroken) {
+      denials += witnesses.contains(node) || !namesRival(overtaken.get(node)) ? 1 : 0;
     }
     List<Overtaken> reports = List.copyOf(overtaken.values());
-    if (present >= MAJORITY
-        || (witnesses.size() >= MAJORITY
-            && !disputed
-            && !Collections.disjoint(witnesses, running.get()))) {
+    if (present >= MAJORITY || (witnesses.size() >= MAJORITY && denials >= MAJORITY)) {
       credit = settled ? Credit.EARNED : Credit.UNCONFIRMED;
     } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
       credit = Credit.UNCONFIRMED;
@@ -253,6 +245,15 @@ final class Claimant {
       boolean taken = isRivalSent(reports) && reports.stream().noneMatch(Overtaken::displaced);
       credit = taken ? Credit.TAKEN : Credit.UNKNOWN;
     }
+  }
+
+  private static boolean namesRival(@Nullable Overtaken report) {
+    return report != null && report.hasRival();
+  }
+
+  /** Whether it has the word of two, which has yet to be shown to stand. */
+  boolean hasUnprovenWitnesses() {
+    return credit != Credit.EARNED && witnesses.size() >= MAJORITY;
   }
 
   /** Notes that it has been replaced, by writes that may not have read it. */

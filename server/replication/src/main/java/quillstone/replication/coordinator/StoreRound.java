@@ -49,7 +49,10 @@ final class StoreRound implements Exchanges.Listener {
    */
   private static final long BULK_GRACE_NANOS = 3 * Reply.Queued.EVERY_NANOS;
 
-  /** Neither runs past this share of a write's time, since the mark may yet be needed. */
+  /** How long it gets if only its word can show that a write of an ended view was never lost. */
+  private static final long WITNESS_GRACE_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** None runs past this share of a write's time, since the mark may yet be needed. */
   private static final double LONG_GRACE_UNTIL = 0.5;
 
   /** Changes of different kinds never share a message. */
@@ -121,6 +124,7 @@ final class StoreRound implements Exchanges.Listener {
   private final Set<NodeId> working = new HashSet<>();
   private final Set<NodeId> full = new HashSet<>();
   private final Map<Stamp, Set<NodeId>> unconfirmedBy = new HashMap<>();
+  private final Map<Stamp, Set<NodeId>> unbroken = new HashMap<>();
   private final Map<Stamp, Map<NodeId, Reply.Overtaken>> overtaken = new HashMap<>();
   private long longGraceNanos;
   private long majorityNanos;
@@ -180,6 +184,9 @@ final class StoreRound implements Exchanges.Listener {
     stored.put(from, confirmation.position());
     for (Stamp ballot : confirmation.unconfirmed()) {
       unconfirmedBy.computeIfAbsent(ballot, _ -> new HashSet<>()).add(from);
+    }
+    for (Stamp stamp : confirmation.unbroken()) {
+      unbroken.computeIfAbsent(stamp, _ -> new HashSet<>()).add(from);
     }
     for (Reply.Overtaken report : confirmation.overtaken()) {
       overtaken.computeIfAbsent(report.stamp(), _ -> new TreeMap<>()).put(from, report);
@@ -274,11 +281,27 @@ final class StoreRound implements Exchanges.Listener {
       mark(third.node());
       return;
     }
-    long leastNanos = longGraceNanos;
+    long leastNanos =
+        needsThirdsWord() ? Math.max(longGraceNanos, WITNESS_GRACE_NANOS) : longGraceNanos;
     for (Item item : batch.items()) {
       leastNanos = Math.min(leastNanos, item.operation.deadline().nanosUntil(LONG_GRACE_UNTIL));
     }
     graceTimer = quorums.grace.after(third, startNanos, leastNanos, () -> mark(third.node()));
+  }
+
+  private boolean needsThirdsWord() {
+    if (unbroken.isEmpty()) {
+      return false;
+    }
+    for (Item item : batch.items()) {
+      Claimant claimant = item.own ? item.operation.claimant() : null;
+      if (claimant != null
+          && claimant.hasUnprovenWitnesses()
+          && unbrokenSince(item.change.version().stamp()).size() == MAJORITY - 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Replies of the old view count for nothing: one may be from a disk that was since wiped. */
@@ -340,7 +363,7 @@ final class StoreRound implements Exchanges.Listener {
       Stamp stamp = item.change.version().stamp();
       claimant.stored(
           remembering(stamp),
-          () -> notRestartedSince(stamp),
+          unbrokenSince(stamp),
           overtaken.getOrDefault(stamp, Map.of()),
           settled);
     }
@@ -357,11 +380,8 @@ final class StoreRound implements Exchanges.Listener {
     return nodes;
   }
 
-  private List<NodeId> notRestartedSince(Stamp stamp) {
-    return batch.group().seats().stream()
-        .filter(seat -> seat.boot() <= stamp.view() && stored.containsKey(seat.node()))
-        .map(Seat::node)
-        .toList();
+  private Set<NodeId> unbrokenSince(Stamp stamp) {
+    return unbroken.getOrDefault(stamp, Set.of());
   }
 
   private List<Reply.Overtaken> reportsOn(Item item) {

@@ -116,22 +116,33 @@ public sealed interface Reply {
   /** A ballot that was promised for some id whose hash has that slot. */
   record OpenPromise(int shard, int slot, Stamp ballot) {}
 
-  /** Answers a {@link Request.Raise} or a {@link Request.Hello}. */
+  /**
+   * Answers a {@link Request.Raise} or a {@link Request.Hello}.
+   *
+   * @param lastBreak the latest view in which it knows a seat of the shards to have recovered,
+   *     other than by a move, or 0 if it does not say
+   */
   @Tag(2)
-  record Done() implements Reply {}
+  record Done(@Added(1) long lastBreak) implements Reply {
+    public Done() {
+      this(0);
+    }
+  }
 
   /**
    * The changes are durable and searchable, and in the log by this position.
    *
    * @param overtook whether puts before that position are not searchable yet
    * @param unconfirmed those of the changes' stamps that may have a {@linkplain Standing rival}
+   * @param unbroken those of earlier views, since which this seat can have lost no write
    */
   @Tag(3)
   record Stored(
       LogPosition position,
       boolean overtook,
       @Added(1) List<Stamp> unconfirmed,
-      @Added(2) List<Overtaken> overtaken)
+      @Added(2) List<Overtaken> overtaken,
+      @Added(3) List<Stamp> unbroken)
       implements Reply {}
 
   /** Not yet an answer: the changes have been taken, and the log and the index are moving. */

@@ -16,6 +16,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.message.Exchanges.Exchange;
+import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.PullSteps.Purpose;
@@ -54,7 +55,12 @@ final class Recovery implements Duty {
             sources(),
             scope,
             Request.Hello::new,
-            (peer, _) -> {
+            (peer, reply) -> {
+              long lastBreak = ((Reply.Done) reply).lastBreak();
+              local
+                  .intake
+                  .promises()
+                  .noteBreak(scope.shards(), lastBreak == 0 ? scope.view() : lastBreak);
               answering.add(peer);
               proceed();
             });

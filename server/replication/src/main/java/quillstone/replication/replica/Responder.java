@@ -137,7 +137,7 @@ final class Responder {
         case Request.ListPromises() ->
             reply(new Reply.OpenPromises(promises.openBefore(call.scope())));
         case Request.Level(Cursors goal) -> level(goal);
-        case Request.Hello() -> reply(new Reply.Done());
+        case Request.Hello() -> reply(new Reply.Done(promises.lastBreak(call.scope())));
         case Request.Follow(LogPosition after, boolean toRecover) ->
             // A version that all three replicas showed counts as settled, so a recovery must not
             // miss one that the index shows a moment before the log's end has moved past it.
@@ -265,8 +265,9 @@ final class Responder {
       List<Change> changes = ((Request.Store) call.request()).changes();
       Supplier<List<Stamp>> unconfirmed = promises.accept(changes, call.scope().view());
       Supplier<List<Reply.Overtaken>> overtaken = existence.accept(changes);
+      List<Stamp> unbroken = promises.unbrokenSince(changes, call.scope().view());
       return (position, overtook) ->
-          new Reply.Stored(position, overtook, unconfirmed.get(), overtaken.get());
+          new Reply.Stored(position, overtook, unconfirmed.get(), overtaken.get(), unbroken);
     }
 
     /**

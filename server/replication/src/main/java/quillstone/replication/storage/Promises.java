@@ -114,6 +114,9 @@ public final class Promises {
   /** Takes up the groups as they now are. */
   public void noteSeats(NodeId self, List<Group> groups, ShardSet serving) {
     for (Group group : groups) {
+      if (isBroken(group)) {
+        noteBreak(group.shards(), group.view());
+      }
       Seat seat = group.seatOf(self);
       if (seat != null && seat.blank()) {
         Group.Handover handover = group.leaving();
@@ -129,6 +132,38 @@ public final class Promises {
           .intersect(serving)
           .forEach(shard -> memoryOf(shard).tenure.serve(group.view()));
     }
+  }
+
+  private static boolean isBroken(Group group) {
+    NodeId newcomer = group.leaving() == null ? null : group.leaving().successor();
+    return group.seats().stream()
+        .anyMatch(seat -> !seat.serving() && !seat.node().equals(newcomer));
+  }
+
+  /** Notes that the shards may have had a {@linkplain Tenure break} as late as that view. */
+  public void noteBreak(ShardSet shards, long view) {
+    shards.forEach(shard -> memoryOf(shard).tenure.noteBreak(view));
+  }
+
+  public long lastBreak(Scope scope) {
+    long last = 0;
+    for (int shard : scope.shards()) {
+      last = Math.max(last, memoryOf(shard).tenure.lastBreak(scope.view()));
+    }
+    return last;
+  }
+
+  /** The changes' stamps from before that view, since which their seats have been unbroken. */
+  public List<Stamp> unbrokenSince(List<Change> changes, long view) {
+    var stamps = new ArrayList<Stamp>();
+    for (Change change : changes) {
+      Stamp stamp = change.version().stamp();
+      if (stamp.view() < view
+          && memoryOf(change.key().shard()).tenure.isUnbrokenSince(stamp.view())) {
+        stamps.add(stamp);
+      }
+    }
+    return stamps;
   }
 
   /**

@@ -6,6 +6,11 @@ import quillstone.model.cluster.NodeId;
 /**
  * The views in which this process has had a shard's seat without a break, and so knows its
  * promises.
+ *
+ * <p>A <em>break</em> is a view in which any of the shard's seats recovers, other than by a move.
+ * It may then lose a write that is not settled. Invariant: two seats know of the latest break, or
+ * name a later one. The one that recovers and its source both see it, and a newcomer asks two of
+ * the three old members.
  */
 public final class Tenure {
   private static final long NEVER = Long.MAX_VALUE;
@@ -19,6 +24,10 @@ public final class Tenure {
   private boolean served;
   private boolean ended;
   private boolean first;
+  private long lastBreak;
+
+  /** The last break that was known as it began to serve. */
+  private long unbrokenSince;
 
   /**
    * The seat is this node's, and does not count yet.
@@ -37,6 +46,10 @@ public final class Tenure {
   void serve(long view) {
     if (ended) {
       await(null, /* neverServed= */ false);
+      noteBreak(view);
+    }
+    if (!served) {
+      unbrokenSince = lastBreak;
     }
     sinceView = Math.min(sinceView, view);
     served = true;
@@ -45,6 +58,23 @@ public final class Tenure {
   /** What it knows of earlier views stays true until it serves again. */
   void end() {
     ended = served;
+  }
+
+  void noteBreak(long view) {
+    lastBreak = Math.max(lastBreak, view);
+  }
+
+  /** One that has not served knows of no view without a break, up to the present one. */
+  long lastBreak(long presentView) {
+    return served ? lastBreak : presentView;
+  }
+
+  /**
+   * Whether it has served all along since that view, or else took over before the shard had any
+   * further break.
+   */
+  boolean isUnbrokenSince(long view) {
+    return served && !ended && unbrokenSince <= view;
   }
 
   boolean hasEnded() {
