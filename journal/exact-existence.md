@@ -28,7 +28,7 @@ The oracle counts `created` less `deleted`, and holds that to what exists. The f
 | An overtaken put said `updated` of an id that never had a document. | Only a rival that made the same change takes the credit. Otherwise the answer is 500. |
 | A stalled put with a higher external number got 500, and yet replaced the document of another routing that had overtaken it. | A routed put never overtakes such a one, and gets 429 until a write of that one's routing settles it. |
 | Those 500s then came with one node down. | A write whose lease has run out claims again before it sends anything. |
-| A put [kept its credit](bugs/two-puts-say-created-after-a-disk-is-lost.md) though its copies were lost before it was settled. | The round that settles it can take the credit back. One case is open. |
+| A put [kept its credit](bugs/two-puts-say-created-after-a-disk-is-lost.md) though its copies were lost before it was settled. | The round that settles it can take the credit back. |
 | A versioned put [said `updated`](bugs/a-versioned-put-says-updated-of-a-deleted-document.md) after its rival's document was deleted. | A replica reports that delete too, and the put gets 500. |
 | A put that kept its routing [was acknowledged](bugs/a-put-of-another-routing-replaces-an-acknowledged-one.md), and replaced by one of another routing. | Every routed put is noted, and heeds its rivals. |
 

@@ -22,4 +22,13 @@
 
 **What a second tester found.** A hit showed another version's slots if an edit kept its external `_version` (26 of 2,128 alerts), or was undone before the last round (31 of 455). And the search proper named the digests too, so an edit that was undone could cost the alert itself.
 Now it names only ids, and each hit comes with its `_seq_no`. One that was written since it was tried passes only if the last round finds that very write with the tried query. To start again after any write would be simpler, but a site that notes each alert in its saved search would starve its own searches.
-A match that is not on the page is still checked only at the end. So if it is edited and edited back within one search, totals and aggregations take it for a match, with its other fields as they were in between.
+
+**A match that is off the page** was checked only in the last round. If it was edited and edited back within one search, totals and aggregations took it for a match, with its other fields as they were in between. That is outside the promises: a search may show an overlapping write, but that write did not match (`aSearchThatIsOffThePageCountsOnlyAsItWasWhenItMatched`).
+
+| fix | against it |
+| --- | --- |
+| The search proper names the digests too. | It loses alerts, as above. |
+| The last round fetches every match's `_seq_no`, and any write starts the search again. | It starves the same sites. |
+| **Chosen:** the search proper also counts the matches that have no digest which matched, in a hidden facet, and starts again if there is one (`EditWatch`). | It looks up the ids and digests once more. That cost is not measured. A bare `percolate`, with no filter or aggregation, needs no such count. |
+
+The facet sees only what the query finds. So under `must_not`, a search that is edited and edited back is left out, as both of its other versions are.
