@@ -155,7 +155,7 @@ Data that lacks an addition is read as before.
 | Searches | `Facet.OrMissing`, `Facet.Composite`, `ScoreCurve.Shuffle`, `SortKey.byLastValue`, `missingFirst` and `blend`, and `Rescoring.scored`. An older node skips `Highlight.bestFirst`. |
 | Backups, exported lists and stored templates | The setting `index.version.analysis`, and `origin.left_out`, which an older release ignores |
 | Messages | `KeepMessage`, `Reply.Recall`, `Reply.Referral`, `Farewell`, `Request.Recollection`, `records.scrolls.Messages`, `Write.routing` and `Order.SLOPPY`. A `Fetch.Highlight` may name an unindexed field. |
-| | An older node skips the messages of `LeaderWatch`, `Heartbeat.kept`, `Heartbeat.vitals`, `ClusterStatus.holds`, `NodeStatus.process`, `NodeStatus.unready`, `Delta.controllers`, `ReadmissionMessage.Answer.voters`, `token` and `farewell`, `Delta.leaving`, `Outlook.leaving`, `AcceptLoss.without`, `Delta.draining`, `Delta.folders`, `NodeStatus.leaving`, `ReadVersions.existenceClaims`, `VersionsRead.clearances`, `Stored.overtaken` and `Hit.routing`. |
+| | An older node skips the messages of `LeaderWatch`, `Reply.Done.lastBreak`, `Reply.Stored.unbroken`, `Heartbeat.kept`, `Heartbeat.vitals`, `ClusterStatus.holds`, `NodeStatus.process`, `NodeStatus.unready`, `Delta.controllers`, `ReadmissionMessage.Answer.voters`, `token` and `farewell`, `Delta.leaving`, `Outlook.leaving`, `AcceptLoss.without`, `Delta.draining`, `Delta.folders`, `NodeStatus.leaving`, `ReadVersions.existenceClaims`, `VersionsRead.clearances`, `Stored.overtaken` and `Hit.routing`. |
 | | `Delta.omissions`, which must not be skipped |
 | | `Task.Tally`, `Finding.Tallied` and tag 3 of `CensusMessage` replace the earlier census, whose tasks are declined. |
 | Ids of scrolls, and a hit's `sort` | `ScrollId.place`, `WalkTarget.otherIds` and `PlaceCursor.id`, which an older node skips |

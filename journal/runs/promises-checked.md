@@ -45,7 +45,7 @@ The nodes as shipped were 16 JVMs, and for four minutes they overloaded the four
 The run without that compiler was overloaded throughout. Most of its 12,961 timed searches were partial or refused, and none was late.
 
 **The checker can fail.** It plants 40 kinds of error in each record, and each kind was caught in some run. A build with the mutants `no-marks`, `pilot-passes-for-whole`, `guessed-floor-is-not-checked` and `no-write-waits-for-a-creation` gave 4 replaced versions, 25 wrong top lists and 483 double claims in one storm.
-It also had the patch `merge-keeps-erased-text`, which now only makes merges fail. So no real build has tested the scan of the disks.
+It also had the patch `merge-keeps-erased-text`, which then only made merges fail. So no real build has tested the scan of the disks. The patch has since been mended, but the checker has not run with it. A form of it that leaves the text unpacked fails the engine's `ErasureTest`.
 
 ## Aimed at what is new
 
