@@ -63,3 +63,39 @@ The points below compare the two quietest runs of each build.
 - With no fault both met 21,000, the highest rate offered, so these steps do not tell their goodputs apart. The release's miss of 18,000 in the last section came 45 s after the load, and this step about 100 s after it.
 - A query costs 0.76 of the release's CPU at 18,000, 0.90 at 21,000, and 0.85 with faults. Its median at 18,000 is 20 to 21 ms, against 13.
 - The load ran at 0.82 and 0.98 of the release's speed. The slower one was the build's first run, and the release's first was as slow, on a busy host.
+
+## The *busy* mix, and a flood
+
+`c0eecb71` by turns with release 0.5, in the same way, on another such machine.
+
+```sh
+perf/scripts/steps --docs 1000000 --audit 5 busy+faults:30:14:14000,17000,21000 busy:2:6:24000,28000 busy:2:10:75000,20000
+```
+
+The steps with faults last 14 s, and the first begins about 30 s after the load. Only the third has pauses: three, of 698 to 900 ms. Cells are the share of queries that was good, the share of writes that missed, and ms of CPU a query.
+
+| build | s that the cores waited for their host | load, a second | 14,000 with faults | 17,000 with faults | 21,000 with faults |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 | 67.7 | 48,468 | 46.3%, 57%, 1.97 | 63.9%, 47%, 1.55 | 63.6%, 49%, 1.24 |
+| `c0eecb71` | 10.3 | 54,920 | 82.9%, 0.02%, 2.03 | 82.2%, 2.0%, 1.55 | 67.6%, 7.1%, 1.28 |
+| 0.5 | 4.6 | 57,711 | 72.3%, 38%, 2.06 | 82.2%, 14%, 1.57 | 74.2%, 35%, 1.26 |
+| `c0eecb71` | 1.1 | 57,381 | 98.6%, 0%, 1.78 | 96.0%, 0.002%, 1.48 | 80.5%, 0.5%, 1.26 |
+| 0.5 | 1.1 | 58,799 | 79.3%, 24%, 2.04 | 87.9%, 6.1%, 1.57 | 71.8%, 37%, 1.29 |
+| `c0eecb71` | 3.7 | 56,297 | 91.8%, 0.004%, 1.97 | 90.9%, 0.15%, 1.55 | 72.4%, 2.1%, 1.28 |
+
+The same runs went on with no fault. Bold steps were met.
+
+| build | 24,000, 6 s | 28,000, 6 s | 75,000, 10 s | p99 of the driver's delay in sending those, s | then 20,000, 10 s |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 | 36.6%, 67%, 1.03 | 77.8%, 18%, 0.95 | none good | 8.2 | **100%**, 0%, 1.15 |
+| `c0eecb71` | 83.2%, 14%, 1.00 | 74.6%, 8.1%, 0.98 | none good | 8.8 | **99.999%**, 0%, 1.13 |
+| 0.5 | 77.6%, 16%, 1.02 | 85.4%, 9.6%, 0.97 | none good | 6.4 | **100%**, 0%, 1.13 |
+| `c0eecb71` | 92.2%, 5.0%, 1.07 | 94.1%, 0.4%, 0.98 | none good | 7.1 | **100%**, 0%, 1.07 |
+| 0.5 | 95.9%, 1.7%, 0.97 | 88.4%, 1.5%, 0.95 | none good | 6.4 | **99.999%**, 0%, 1.15 |
+| `c0eecb71` | 90.6%, 10%, 1.00 | 80.9%, 7.6%, 0.98 | none good | 6.1 | **100%**, 0%, 1.09 |
+
+- **Neither build met a rate with faults.** The rates were too high for nodes that were still cold, so they bracket no goodput. At 14,000 the new build served more queries in every run, and missed at most 9 writes of 47,285, where the release missed 11,324 or more.
+- With no fault both met 20,000, and neither met 24,000. That step gave a new driver only 2 s to warm up, and p99 of its own delay was 24 to 352 ms, so the cluster may do better.
+- **The flood does not show what the cluster serves under overload.** One driver on the nodes' own cores could not send 75,000 queries a second. It fell seconds behind, and latency counts from when a request is due. `perf/scripts/overload` gives the driver cores of its own, and was not run.
+- Both builds were back at once in the step after the flood, which begins 2 s after its last answer. The rate rises during the first of those seconds.
+- The median load ran at 0.98 of the release's speed, and at 0.93 in the last section. It is no longer a sixth slower.
