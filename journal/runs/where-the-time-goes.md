@@ -65,3 +65,7 @@ In the first row a data machine's 8 cores went to searching (4.75), indexing and
 A complete answer waited 6 ms to start, 3 for the marks, 14 for its pilot and 49 for its ranking.
 
 **The machines are no longer the limit, and the tail is.** Nine misses in ten came in eight bursts of one or two seconds.
+
+## With slack, and a client that spares sick coordinators
+
+**The question.** [The last changes of the client](../sick-coordinators.md) have run only in a simulation. Does the final code hold all five rows, on new machines and under new timetables of pauses? What does a stopped rack with pauses cost, and what does TLS?
