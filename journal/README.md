@@ -73,6 +73,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [What slow shards cost one machine](slow-shards.md)
 - [Hedging in the client](client-hedging.md)
 - [Silence by chance](chance-silence.md)
+- [Sick coordinators, and silence that is the cluster's](sick-coordinators.md)
 - [Steer around starved coordinators and relays](starved-askers.md)
 - [What a query costs the driver](cost-of-the-driver.md)
 - [Guess a floor from a twentieth of the shards](pilot.md)
@@ -93,6 +94,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 ## Overload
 
 - [One window and one queue](one-rule-for-overload.md)
+- [Ride out a pause: more places in the window, and shorter ticks](riding-out-a-pause.md)
 - [Admit by a window, with a place to wait](admission-window.md)
 - [Admit by a queue that stands, with one aim under any strain](admission-aim.md)
 - [Shed by Little's law, once a queue stands](shedding.md)
@@ -133,6 +135,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [The clients' own tutorials, run unchanged](clients-tutorials.md)
 - [Choose the snippets first, and cut only those](choosing-snippets.md)
 - [What is left to gain inside the ranker](limits-of-the-ranker.md)
+- [What a leaf's job costs, and why it stays so](cost-of-a-job.md)
 
 ## Storage and memory
 
@@ -158,6 +161,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Forty million tombstones in a shard](years-of-tombstones.md)
 - [Leads in the storage engine that were ruled out](storage-leads-ruled-out.md)
 - [What the young documents cost a large node](cost-of-the-young.md)
+- [Six million documents on a node](six-million-a-node.md)
+- [One account of the heap](heap-account.md)
 
 ## Takedowns, backups and security
 
@@ -247,6 +252,9 @@ The records behind [the manual's figures](../docs/performance.md), and the older
 
 - [Where the time goes](runs/where-the-time-goes.md)
 - [1,000 machines](runs/thousand-machines.md)
+- [The promises, checked on the way to release 0.6](runs/promises-checked.md)
+- [Facets, 900 pages, alerts and result pages, against their targets](runs/archives-beside-opensearch.md)
+- [Figures of earlier builds](runs/earlier-figures.md)
 - [Cold nodes, and the cost of a query outside its search](runs/cold-nodes-and-overhead.md)
 - [The yardstick](runs/yardstick.md)
 - [One machine, with the beat and the table of all words](runs/one-machine-with-the-beat.md)

@@ -85,3 +85,42 @@ Each data machine ran a loader and a coordinator for the load, and was then rest
 ## With slack, huge pages and a quicker load
 
 **The question.** A rewritten segment now stays in huge pages, a load outruns a starved replica in each copyset, and the window and the client ride out more. Does the tenth hold 10,000 a second, which would put the archive at 10,000 cores? No smaller cluster has 6 million documents a node together with the floor of a hundred shards.
+
+The same layout as above, on other machines without AVX-512. `473e664d` loaded, and `e8a92456` served. One run. The hosts stole 1% of the data machines' time, and 9% of the worst one's. None of 6.4 million answers was wrong, and none was audited. The steps began two minutes after the load, in this order.
+
+| queries a second | seconds | good | refused; partial; late | median and p99, ms |
+| --- | --- | --- | --- | --- |
+| 2,000 | 25 | 99.52% | 37; 204; 1 | 47, 177 |
+| 4,000 | 25 | 99.98% | 1; 16; 0 | 45, 143 |
+| 6,000 | 25 | 99.93% | 13; 95; 1 | 53, 162 |
+| 8,000 | 25 | 99.92% | 12; 147; 0 | 60, 160 |
+| 8,000 | 25 | **99.14%** | 1,300; 411; 1 | 65, 173 |
+| 10,000 | 60 | **99.78%** | 373; 931; 26 | 66, 171 |
+| 10,000 | 60 | **99.85%** | 194; 668; 10 | 64, 165 |
+| 10,000 | 60 | **99.76%** | 12; 277; 1,149 | 60, 157 |
+| 12,000 | 60 | **99.37%** | 2,304; 2,253; 14 | 78, 185 |
+| 14,000 | 60 | **96.7%** | 17,135; 10,028; 138 | 108, 210 |
+| 10,000 | 60 | **99.78%** | 184; 985; 181 | 69, 175 |
+| 10,000 | 60 | 99.93% | 6; 281; 146 | 63, 159 |
+| 10,000 | 60 | 99.90% | 261; 327; 2 | 61, 156 |
+
+- **10,000 was met in two minutes of six,** and 99.83% were good over all six. Nodes had 23 to 59 segments as the steps began, and 12 to 14 after the third minute at that rate.
+- Refusals are now a sixth of the misses, and partial answers over half. In the last three minutes 55% of the coordinators' partial answers lacked a few nodes, and 36% many. The data machines were a third idle. So what is left is the tail of large jobs, and no want of capacity.
+- A query cost 21 ms of search. These machines had 10 GB of disk free, which is too little to [join a copyset in one segment](six-million-a-node.md).
+- **The load took 11 minutes, where it took 24.** Its hosts were far quieter, and its loaders' bulks may have differed, so the change to outrunning is not shown by itself. Up to eight nodes were behind at once, and all had caught up a minute after the end.
+
+| phase | took | the limit | half had finished | 90% | the last |
+| --- | --- | --- | --- | --- | --- |
+| The load, by loader | 671 s | 465 s: its processor time, on all 400 cores | 654 s | 662 s | 671 s |
+
+| cores of a data machine's 4 | load | 10,000 a second |
+| --- | --- | --- |
+| Searching | 0 | 2.14 |
+| Indexing, merging and logging | 1.59 | 0.12 |
+| Sending: the loops and the network's tunnel | 0.56 | 0.22 |
+| Other work | 0.63 | 0.16 |
+| Idle, waiting for the disk | 0.06 | 0.01 |
+| Idle, waiting for work | 1.01 | 1.31 |
+| Stolen | 0.15 | 0.04 |
+
+**The projection stays at 12,500 cores,** from 8,000 a second, since 10,000 did not hold. With the floor of 2 billion documents, ranking takes [0.77 of the time](six-million-a-node.md), which would allow about 10,000. That has not been run.

@@ -2,7 +2,7 @@
 
 **The problem.** After [the window's slack](riding-out-a-pause.md), the yardstick still missed 0.29% with slow shards and pauses. Its coordinators' own counters and the drivers' hedges showed two causes that no simulation had, since both lie between the client and the coordinators.
 
-- **Two coordinators of ten made 65% of the partial answers and 87% of the refusals.** Their hosts starved them. They still got over half of a fair share, since the Java client sends to whichever owes fewer answers, and their median was only half again as long.
+- **Two coordinators of ten made 65% of the partial answers and 87% of the refusals.** Their hosts starved them. They still got over half of a fair share, since the Java client sends to whichever owes fewer answers [and refusals](starved-askers.md), and their median was only half again as long.
 - **Drivers that only searched hedged 4.5% of their reads,** and the one that also wrote 1.2%. A coordinator's searches share a beat and a cover, so one stalled data node holds up all of them. After 50 ms the client took that for a pause, and sent them all again, just when the cluster was short. Writes kept a coordinator audible to the other driver.
 
 ## Weighing a coordinator
