@@ -22,8 +22,8 @@ public final class Ledger {
   /** Older history is dropped. It must outlast any query, and the window of an {@link Audit}. */
   private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(4);
 
-  /** Growing the table would stall the writer in the middle of a step. */
-  private static final int EXPECTED_DOCUMENTS = 3_000_000;
+  /** Each range of numbers has its own table. To grow one of millions would stall a step. */
+  private static final int RANGE_BITS = 14;
 
   /** 2 MB, of which a million documents use 125 KB. */
   private static final int FILTER_WORDS = 1 << 18;
@@ -92,7 +92,7 @@ public final class Ledger {
   private final long loaded;
   private final long loadedNanos;
   private final Share share;
-  private final Map<Long, Entry> newest = new ConcurrentHashMap<>(EXPECTED_DOCUMENTS);
+  private final Map<Long, Map<Long, Entry>> newest = new ConcurrentHashMap<>();
 
   /**
    * A bit for each document in {@link #newest}, which distant numbers share. It stays in the
@@ -140,7 +140,7 @@ public final class Ledger {
     if (sealed) {
       throw new IllegalStateException("the run was interrupted");
     }
-    Entry last = newest.get(number);
+    Entry last = newestOf(number);
     Entry standing = standing(last);
     int live = standing == null ? loadedRevision(number) : standing.liveRevision();
     if ((last != null && last.status == Status.IN_FLIGHT)
@@ -171,7 +171,7 @@ public final class Ledger {
 
   /** Whether no later write of the document has been sent. */
   public boolean isNewest(Entry entry) {
-    return entry.equals(newest.get(entry.number));
+    return entry.equals(newestOf(entry.number));
   }
 
   /** What is wrong with this hit in a query sent at this time, or null if nothing is. */
@@ -179,8 +179,7 @@ public final class Ledger {
     if (!share.owns(number)) {
       return null;
     }
-    Entry last =
-        (mayBeWritten.get(wordOf(number)) & (1L << number)) == 0 ? null : newest.get(number);
+    Entry last = (mayBeWritten.get(wordOf(number)) & (1L << number)) == 0 ? null : newestOf(number);
     for (Entry entry = last; entry != null; entry = entry.previous) {
       if (entry.revision <= revision) {
         boolean written = entry.liveRevision() == revision && entry.status != Status.REFUSED;
@@ -207,7 +206,7 @@ public final class Ledger {
    */
   List<Integer> revisionsDuring(long number, long sinceNanos, long untilWritesBegun) {
     var revisions = new ArrayList<Integer>(2);
-    for (Entry entry = standing(newest.get(number));
+    for (Entry entry = standing(newestOf(number));
         entry != null;
         entry = standing(entry.previous)) {
       if (entry.ordinal < untilWritesBegun) {
@@ -229,7 +228,7 @@ public final class Ledger {
   synchronized Collection<Entry> seal() {
     sealed = true;
     var entries = new ArrayDeque<Entry>();
-    for (Entry last : newest.values()) {
+    for (Entry last : newest.values().stream().flatMap(range -> range.values().stream()).toList()) {
       for (Entry entry = last; entry != null; entry = entry.previous) {
         entries.addFirst(entry);
       }
@@ -238,8 +237,8 @@ public final class Ledger {
   }
 
   synchronized Entry add(long number, int revision, Action action) {
-    var entry = new Entry(number, revision, action, writesBegun++, newest.get(number));
-    newest.put(number, entry);
+    var entry = new Entry(number, revision, action, writesBegun++, newestOf(number));
+    newest.computeIfAbsent(number >> RANGE_BITS, _ -> new ConcurrentHashMap<>()).put(number, entry);
     mayBeWritten.set(wordOf(number), mayBeWritten.get(wordOf(number)) | (1L << number));
     firstUnused = Math.max(firstUnused, number + 1);
     return entry;
@@ -251,6 +250,10 @@ public final class Ledger {
 
   private int loadedRevision(long number) {
     return number < loaded ? 0 : ABSENT;
+  }
+
+  private @Nullable Entry newestOf(long number) {
+    return newest.getOrDefault(number >> RANGE_BITS, Map.of()).get(number);
   }
 
   /** The newest write from this one back that was not refused. */
