@@ -31,7 +31,9 @@ A coordinator that is halfway to silence now gets a probe. If it answers, its yo
 
 ## Connections
 
-In one run a single driver had 4,000 late answers in two seconds, with no stolen time, while its processor time rose by half. We think that its thread fell behind, and then opened a connection for each request, as [once happened with TLS](client-hedging.md#a-storm-of-handshakes). That was not shown. A pool now opens at most 32 plain connections at once.
+In one run a single driver had 4,000 late answers in two seconds, with no stolen time, while its processor time rose by half. We thought that its thread had fallen behind, and then opened a connection for each request, as [once happened with TLS](client-hedging.md#a-storm-of-handshakes). So a pool now opens at most 32 plain connections at once.
+
+**That was probably a wrong guess.** The stall came back with the bound, when [the driver's ledger doubled its table](runs/where-the-time-goes.md#with-slack-and-a-client-that-spares-sick-coordinators). The bound has shown no gain by itself. It also made requests queue for a host that drops packets, so those that wait now fail together with the first connection.
 
 That bound at first cost writes. Those that waited for a host which drops packets went elsewhere only 32 every two seconds, or 8 with TLS, so a burst of a thousand outlasted its 30 s. Now all that wait fail unsent with the first connection that cannot be opened, unless the host has shown life meanwhile (`ConnectionPoolTest`).
 

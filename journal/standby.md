@@ -48,6 +48,7 @@ All on one machine, with both sites and the client on four shared cores.
 | 20 more, by `perf/scripts/site-loss`, over a round trip of 50 ms | All acknowledged 297 to 322 a second in their last 5 s. None of the 50,909 acknowledged was served, and no other document was lost. |
 | A takedown's median at that rate, after 50 s of it | 88 ms, against 7 with no standby. So it adds 81, where two round trips and 20 ms are 120. The p99 was 322, against 33. |
 | The same over a round trip of 2 ms | 314 ms against 13, while other programs and the host took over half of the cores. So the 20 ms have not been shown by themselves. |
+| Again over 2 ms, on four cores that nothing else used | 88 ms against 3.4, and 32 of 38,499 got the 500 of a late standby. **The target of 24 ms is missed.** The added time is the same as over 50 ms, so it is not the link's. Six nodes and the load shared those cores. |
 | Simulated drills, with cuts, pauses and old disks | None of 10,000 lost a promised takedown: `StandbyDrillsTest` with `-Dseed=1000 -Dseeds=10000` on `3615f2b4`, in 28 minutes of CPU. |
 | `StandbyDrillsTest` without one rule | It fails without the sweep, the copy at a join, the wait before `erased`, the wait before `whole`, or the look at the fence after a write. |
 

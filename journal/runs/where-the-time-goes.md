@@ -69,3 +69,46 @@ A complete answer waited 6 ms to start, 3 for the marks, 14 for its pilot and 49
 ## With slack, and a client that spares sick coordinators
 
 **The question.** [The last changes of the client](../sick-coordinators.md) have run only in a simulation. Does the final code hold all five rows, on new machines and under new timetables of pauses? What does a stopped rack with pauses cost, and what does TLS?
+
+`bf668b17`, one cluster, on machines with AVX-512. Their hosts stole 9% of the data machines' time, 13% of the coordinators' and up to 15% of the drivers'. The load took 76 s. Every answer was checked. The steps began 50 s after the load, in this order.
+
+| at 25,000 and 6,000 a second | seconds | good | refused; partial; late | median and p99, ms |
+| --- | --- | --- | --- | --- |
+| Slow shards and pauses, at only 16,000 | 25 | 99.95% | 0; 131; 66 | 64, 163 |
+| Slow shards and pauses | 25 | 99.77% | 366; 1,043; 21 | 81, 188 |
+| The same | 25 | 99.88% | 9; 168; 579 | 75, 174 |
+| The same | 180 | **99.71%** | 1,263; 4,133; 7,621 | 65, 181 |
+| A rack stopped, with 103% of the shard searches in the busiest second | 30 | 100% | | 38, 100 |
+| A rack stopped, and pauses | 30 | 100% | | 42, 111 |
+| A rack behind | 42 | 99.999% | 0; 1; 0 | 41, 104 |
+| Stalls and cuts | 60 | 100% | | 41, 107 |
+| Slow shards and pauses | 180 | **99.72%** | 294; 7,176; 5,261 | 64, 163 |
+| Two replicas killed | 60 | 100% | | 39, 112 |
+| After a restart with TLS and keys: slow shards and pauses, at only 16,000 | 45 | 99.81% | 607; 727; 7 | 61, 156 |
+| At 25,000 | 45 | 97.08% | 17,068; 11,325; 4,425 | 94, 224 |
+| The same | 45 | 99.77% | 38; 911; 1,594 | 74, 183 |
+| The same. Nine answers of these four steps were audited. | 45 | 99.93% | 7; 522; 253 | 68, 164 |
+| The same, with a mended driver | 180 | **98.51%** | 25,792; 36,729; 4,554 | 73, 199 |
+| Two replicas killed | 60 | 99.97% | 0; 8; 457 | 52, 129 |
+
+**The row with slow shards and pauses is still missed.** Each of its three runs had another cause.
+
+- **In the first, 7,600 of the 7,621 late answers were at the three drivers whose hosts starved them,** by up to four cores of six. The other two drivers had 99.89% good.
+- **In the second, one second had 5,902 partial answers, with all three replicas of a copyset paused.** By calculation that comes once in about 35 such rows. And 5,248 late answers were the writing driver's own: its ledger's table doubled at 3.1 million documents, and held its thread for 0.7 s. The table now grows a range at a time. Without those three seconds the row had 99.97%.
+- **In the third, two data machines lost two thirds of their time for the first half minute,** and several others a third. Nine misses in ten came then. A pause of one node beside them left its copysets no fit replica.
+
+With a rack stopped, a copyset that has a replica there needs two more pauses to be absent. Nine such copysets then give a limit of 99.91%, and 10 s is too short to meet such a moment.
+
+**The first run of the rows was declared void,** since the check of quorums that follows the killing got no answer for 998 shards. Our script had stopped the coordinators before the driver made that check. In the last run it was left to finish, and passed.
+
+| cores of a data machine's 8, in the second long row | |
+| --- | --- |
+| Searching | 3.35, which is 3.6 ms a query, against this ranker's limit of about 3 |
+| Indexing, merging and logging | 0.46 |
+| Sending: the replica's loop and the network's tunnel | 0.50 |
+| Other work | 0.30 |
+| Idle, waiting for the disk | 0.04 |
+| Idle, waiting for work | 2.67 |
+| Stolen | 0.68 |
+
+**What stands in the way.** The machines are a third idle, and a second with no such event misses about 5 searches in 25,000. What is left needs three replicas of a copyset to be paused or starved together, or a client to be. A fourth replica would help the first. So would moving copysets off a starved machine, but starvation moves between machines within a minute. [Cheaper jobs](../cost-of-a-job.md) would let a starved survivor carry more, and no trial found them.
