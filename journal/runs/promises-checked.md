@@ -59,3 +59,17 @@ All at `43dd70f5`.
 | Alerts | One saved search edited again and again | [Wrong slots, and lost alerts](../percolation.md). After the fix, none in 2,191 answers. |
 
 In one race with restarts nobody said `created`: a put that took 1.6 s said `updated`, as did the update that built on it. The promises allow that of a write that is held up, and it did not repeat.
+
+## After the last change, on 16 cores
+
+The same clients and checker then ran on 16 cores that nothing else used, though other work ran on the machine's others. The hosts stole 13 and 16% of the time. One scene has one fault at a time and a flood, and judges the deadline. Three storms of overlapping faults follow it. The last column has the final code.
+
+| | `bf668b17` | `4c2bee80` |
+| --- | --- | --- |
+| Wrong answers, and acknowledged writes that were lost | None, with 36,153 writes | None, with 34,384 |
+| Searches over 250 ms, with no fault, under one, or in the flood | None of 109,531 | None of 107,928 |
+| Searches that were refused or partial under one fault | **2** of 55,514, and 10 of 4,358 pages and alerts. All came as a wiped node started, as did 3 writes that failed. | None of 53,255 |
+| Partial answers in the flood, of those that it admitted | **85** of 12,611 | **72** of 11,577 |
+| Kinds of planted error that were caught | 39 of 40. It missed a write that a backup lacks. | 40 of 40 |
+
+The flood's partial answers were marked so. Whether the window's slack adds to them was not tried.

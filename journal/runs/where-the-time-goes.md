@@ -95,7 +95,7 @@ A complete answer waited 6 ms to start, 3 for the marks, 14 for its pilot and 49
 
 - **In the first, 7,600 of the 7,621 late answers were at the three drivers whose hosts starved them,** by up to four cores of six. The other two drivers had 99.89% good.
 - **In the second, one second had 5,902 partial answers, with all three replicas of a copyset paused.** By calculation that comes once in about 35 such rows. And 5,248 late answers were the writing driver's own: its ledger's table doubled at 3.1 million documents, and held its thread for 0.7 s. The table now grows a range at a time. Without those three seconds the row had 99.97%.
-- **In the third, two data machines lost two thirds of their time for the first half minute,** and several others a third. Nine misses in ten came then. A pause of one node beside them left its copysets no fit replica.
+- **In the third, two data machines lost two thirds of their time for the first half minute,** and several others a third. Most misses came then. A pause of one node beside them left its copysets no fit replica.
 
 With a rack stopped, a copyset that has a replica there needs two more pauses to be absent. Nine such copysets then give a limit of 99.91%, and 10 s is too short to meet such a moment.
 
