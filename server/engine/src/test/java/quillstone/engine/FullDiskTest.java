@@ -6,8 +6,10 @@ import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,7 +107,10 @@ class FullDiskTest {
 
     assertThat(await(index.store().erase(ShardSet.EMPTY, 0)).size()).isZero();
 
-    assertThat(index.segmentFiles()).doesNotContain(source);
+    // A pass waits only for the removals of its own shards, and this one has none.
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(10))
+        .untilAsserted(() -> assertThat(index.segmentFiles()).doesNotContain(source));
   }
 
   private void leave(long freeBytes) {
