@@ -107,9 +107,9 @@ class FullDiskTest {
 
     assertThat(await(index.store().erase(ShardSet.EMPTY, 0)).size()).isZero();
 
-    // A pass waits only for the removals of its own shards, and this one has none.
+    // A pass waits only for its own shards' removals. A longer wait would let a sweep commit.
     Awaitility.await()
-        .atMost(Duration.ofSeconds(10))
+        .atMost(Duration.ofSeconds(4))
         .untilAsserted(() -> assertThat(index.segmentFiles()).doesNotContain(source));
   }
 
