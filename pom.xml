@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>quillstone</groupId>
   <artifactId>quillstone</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A sharded full-text search cluster with a deadline and takedowns that stay down.</description>
 

@@ -58,7 +58,7 @@ spec:
             matchLabels: {app: quillstone}
       containers:
         - name: node
-          image: quillstone:0.6.0
+          image: quillstone:0.7.0
           command: ["/opt/quillstone/bin/kubernetes", "start", "--shards=12"]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

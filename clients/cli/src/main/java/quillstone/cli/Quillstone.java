@@ -45,7 +45,7 @@ import quillstone.client.NoAnswerException;
 @Command(
     name = "quillstone",
     description = "A full-text search cluster with a deadline, and takedowns that stay down.",
-    version = "Quillstone 0.6.0",
+    version = "Quillstone 0.7.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT)

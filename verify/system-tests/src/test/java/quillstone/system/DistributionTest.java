@@ -15,11 +15,11 @@ class DistributionTest {
     run(
             "tar",
             "-xzf",
-            Program.HOME.resolve("clients/cli/target/quillstone-0.6.0.tar.gz"),
+            Program.HOME.resolve("clients/cli/target/quillstone-0.7.0.tar.gz"),
             "-C",
             scratch)
         .expectSuccess();
-    Path launcher = scratch.resolve("quillstone-0.6.0/bin/quillstone");
+    Path launcher = scratch.resolve("quillstone-0.7.0/bin/quillstone");
     Path folder = scratch.resolve("a demo");
     int port = FreePorts.block();
     try {

@@ -47,11 +47,11 @@ class KubernetesTest {
     run(
             "tar",
             "-xzf",
-            Program.HOME.resolve("clients/cli/target/quillstone-0.6.0.tar.gz"),
+            Program.HOME.resolve("clients/cli/target/quillstone-0.7.0.tar.gz"),
             "-C",
             root)
         .expectSuccess();
-    Path unpacked = root.resolve("quillstone-0.6.0");
+    Path unpacked = root.resolve("quillstone-0.7.0");
     manifest = Files.readString(unpacked.resolve("kubernetes.yml"));
     mountSecret(unpacked);
     for (int pod = 0; pod < PODS; pod++) {

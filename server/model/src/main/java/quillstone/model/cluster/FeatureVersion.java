@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  */
 public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
-  public static final int LATEST = 8;
+  public static final int LATEST = 9;
 
   /** From here on collections can be created and deleted. */
   public static final int COLLECTIONS = 4;
