@@ -38,7 +38,7 @@ import quillstone.system.harness.RunningCluster;
  * released/make-sample.sh}, and is never made again: a change of format needs a migration.
  */
 @ParameterizedClass
-@ValueSource(strings = {"b975c48", "f9b1651", "6880e6d3", "5c2822c0", "622e13dd"})
+@ValueSource(strings = {"b975c48", "f9b1651", "6880e6d3", "5c2822c0", "622e13dd", "db8e610e"})
 class ReleasedDataTest {
   private static final Path SAMPLES = Path.of("src/test/resources/released");
   private static final Pattern SAMPLE_PORT = Pattern.compile(":2299([0-9])");

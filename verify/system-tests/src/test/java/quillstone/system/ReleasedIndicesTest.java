@@ -20,7 +20,7 @@ import quillstone.system.harness.RunningCluster;
  * released/make-indices-sample.sh} made each sample, which is never made again.
  */
 @ParameterizedClass
-@ValueSource(strings = {"5c2822c0", "622e13dd"})
+@ValueSource(strings = {"5c2822c0", "622e13dd", "db8e610e"})
 class ReleasedIndicesTest {
   private static final Path SAMPLES = Path.of("src/test/resources/released");
 
