@@ -151,6 +151,10 @@ final class MatchChanger {
       Outcome outcome = outcomes.get(i);
       if (outcome instanceof Outcome.Written) {
         countDone();
+      } else if (action != Action.TAKEDOWN
+          && outcome instanceof Outcome.Refused refused
+          && refused.reason() == Outcome.Reason.TAKEN_DOWN) {
+        job.count(JobProgress.Count.NOOPS);
       } else if (Retries.isPassing(outcome)) {
         obstacles.put(id, outcome);
         if (outcome instanceof Outcome.Unknown) {
