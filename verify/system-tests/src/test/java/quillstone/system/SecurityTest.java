@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -176,6 +177,11 @@ class SecurityTest {
                   "/archive/_field_caps?fields=*",
                   "/archive"))
           .allSatisfy(target -> assertThat(get.apply(target).status()).isEqualTo(403));
+      put(admin, "/papers/_alias/sealed-merger", "{}");
+      Function<String, Integer> named =
+          name -> get.apply("/public/_count?q=_index:" + name).json().path("count").asInt(-1);
+      assertThat(Stream.of("papers", "pub*", "s*", "sealed-merger").map(named))
+          .containsExactly(1, 1, 0, 0);
       assertThat(get.apply("/_cat/indices").text()).doesNotContain("archive");
       assertThat(get.apply("/_stats").text())
           .contains("primaries")

@@ -94,6 +94,7 @@ record NamedSearches(
                     InnerHitSearches.addTo(
                         SearchPlan.of(
                             lookups.watching(held.charging(chosen)),
+                            request.caller(),
                             indices.gate(),
                             lookups::sourceFor,
                             read),

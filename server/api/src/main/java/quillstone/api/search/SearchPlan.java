@@ -10,9 +10,11 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
 import quillstone.api.query.LikenessSource;
 import quillstone.api.query.RegularExpressions;
 import quillstone.http.ApiException;
+import quillstone.http.Caller;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Collapse;
 import quillstone.model.search.Gate;
@@ -46,6 +48,7 @@ record SearchPlan(
 
   static SearchPlan of(
       List<Index> indices,
+      Caller caller,
       Gate gate,
       Function<Index, LikenessSource> likenesses,
       Function<SearchParser, SearchRequest> parse) {
@@ -55,7 +58,7 @@ record SearchPlan(
       SearchRequest request =
           parse.apply(
               new SearchParser(
-                  () -> namesOf(only),
+                  () -> namesOf(only, caller),
                   only.spec().mapping(),
                   only.filter(),
                   only.secret(),
@@ -101,7 +104,7 @@ record SearchPlan(
       SearchRequest own =
           parse.apply(
               new SearchParser(
-                  () -> namesOf(index),
+                  () -> namesOf(index, caller),
                   index.spec().mapping().allowingUnmapped(),
                   all,
                   index.filter(),
@@ -124,11 +127,15 @@ record SearchPlan(
         PlaceCheck.around(new JoinedSearches(parts, gate), whole, indices.size()));
   }
 
-  private static List<String> namesOf(Index index) {
+  /** Whether a clause on {@code _index} matches would spell out the aliases that a key lacks. */
+  private static List<String> namesOf(Index index, Caller caller) {
     Set<String> aliases = index.entry().aliases().keySet();
     return aliases.isEmpty()
         ? List.of(index.name())
-        : Stream.concat(Stream.of(index.name()), aliases.stream()).toList();
+        : Stream.concat(
+                Stream.of(index.name()),
+                aliases.stream().filter(alias -> IndexNames.permits(caller, alias)))
+            .toList();
   }
 
   int shardCount() {

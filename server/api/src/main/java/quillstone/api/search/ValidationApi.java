@@ -62,6 +62,7 @@ record ValidationApi(Indices indices, Supplier<SearchDefaults> defaults) {
       var _ =
           SearchPlan.of(
               chosen,
+              request.caller(),
               indices.gate(),
               _ -> LikenessSource.NOTHING,
               parser -> parser.count(request.parameters(), body, defaults.get().forCount()));

@@ -15,14 +15,17 @@ import quillstone.model.wire.Added;
 
 /**
  * The indices of a scroll or a point in time. Each page looks its names up again, with the caller's
- * key, and must find those very indices.
+ * key, and must find those very indices, with the same filters.
+ *
+ * @param filters a digest of those, or 0 if none can apply or an earlier release made this
  */
 record WalkTarget(
     String names,
     int id,
     @Added(1) boolean ignoreUnavailable,
     @Added(2) boolean skipsPatterns,
-    @Added(3) List<Integer> otherIds) {
+    @Added(3) List<Integer> otherIds,
+    @Added(4) int filters) {
   /**
    * A walk through an alias ends when that moves, since deletes through it then go elsewhere. One
    * through a pattern outlasts the creation of other indices that fit.
@@ -49,7 +52,8 @@ record WalkTarget(
         !direct
             && selection.wildcards() != null
             && !selection.wildcards().contains(IndexSelection.State.OPEN),
-        ids.subList(1, ids.size()));
+        ids.subList(1, ids.size()),
+        direct ? 0 : filtersOf(chosen));
   }
 
   IndexSelection selection() {
@@ -62,9 +66,14 @@ record WalkTarget(
   }
 
   void require(List<Index> chosen) {
-    if (!idsOf(chosen).equals(Stream.concat(Stream.of(id), otherIds.stream()).toList())) {
+    if (!idsOf(chosen).equals(Stream.concat(Stream.of(id), otherIds.stream()).toList())
+        || (filters != 0 && filters != filtersOf(chosen))) {
       throw IndexNames.replaced(names);
     }
+  }
+
+  private static int filtersOf(List<Index> chosen) {
+    return chosen.stream().map(Index::filter).toList().hashCode() * 2 + 1;
   }
 
   private static List<Integer> idsOf(List<Index> chosen) {
