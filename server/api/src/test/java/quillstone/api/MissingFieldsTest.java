@@ -90,8 +90,9 @@ class MissingFieldsTest {
 
   private static void readForJob(String query) {
     byte[] body = ("{'query':" + query + "}").replace('\'', '"').getBytes(UTF_8);
-    var parser = new QueryParser(MAPPING, 0);
-    var _ = parser.parse(Options.parse("job", body).requiredNode("query"));
-    parser.requireKnownFields();
+    var _ =
+        new QueryParser(MAPPING, 0)
+            .forJob()
+            .parse(Options.parse("job", body).requiredNode("query"));
   }
 }

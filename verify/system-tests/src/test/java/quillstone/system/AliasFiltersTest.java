@@ -28,6 +28,7 @@ import quillstone.system.harness.RunningCluster;
 /** What an alias hides stays hidden, whatever fields are added and whatever is searched for. */
 class AliasFiltersTest {
   private static final String EMBARGO = "{'range': {'at': {'lte': 'now'}}}";
+  private static final String FREE = "{'bool': {'must_not': {'term': {'held': true}}}}";
   private static final String PREFIX =
       "{'match_phrase_prefix': {'body': {'query': 'buys zorb', 'max_expansions': 1}}}";
 
@@ -197,11 +198,24 @@ class AliasFiltersTest {
 
   /** Only "held" has a value for a field that came after it. */
   private static void mapLate(String index) {
+    mapLate(index, "");
+  }
+
+  /** The alias is older than the field by which it excludes. */
+  private static void mapLateBehind(String index, String alias) {
+    mapLate(
+        index,
+        "'settings': {'index.query.parse.allow_unmapped_fields': true}, 'aliases': {'%s': {'filter': %s}},"
+            .formatted(alias, FREE));
+  }
+
+  private static void mapLate(String index, String members) {
     calls.ok(
         "PUT /" + index,
         """
-        {'mappings': {'dynamic': false,
-          'properties': {'title': {'type': 'text'}, 'all': {'type': 'text'}}}}""");
+        {%s 'mappings': {'dynamic': false,
+          'properties': {'title': {'type': 'text'}, 'all': {'type': 'text'}}}}"""
+            .formatted(members));
     calls.ok("PUT /" + index + "/_doc/held", "{'held': true, 'title': 'Seal', 'note': 'secret'}");
     calls.ok("PUT /" + index + "/_doc/plain", "{'held': null, 'all': 'motion'}");
     calls.ok(
@@ -225,8 +239,11 @@ class AliasFiltersTest {
     String job = "POST /%s/_%s_by_query?scroll_size=1&conflicts=proceed".formatted(index, verb);
     String body = "{'query': {'query_string': {'query': '" + query + "'}}}";
 
+    var preview = calls.send(job + "&dry_run=true&dry_run_size=0", body);
     var reply = calls.send(job, body);
 
+    assertThat(preview.status()).isEqualTo(400);
+    assertThat(preview.text()).contains("[held]", "_update_by_query");
     assertThat(calls.ids(index, "{}")).containsExactly("held");
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.text()).contains("[held]", "_update_by_query");
@@ -236,16 +253,14 @@ class AliasFiltersTest {
 
   @Test
   void aLateFieldStopsACopyAndAJobThroughAnAliasButNoJobThatItOnlyNarrows() {
-    mapLate("late-source");
-    String free = "{'bool': {'must_not': {'term': {'held': true}}}}";
-    calls.ok("PUT /late-source/_alias/late-free", "{'filter': " + free + "}");
+    mapLateBehind("late-source", "late-free");
     calls.ok("PUT /late-copy", "{}");
 
     var copy =
         calls.send(
             "POST /_reindex",
             "{'source': {'index': 'late-source', 'query': %s}, 'dest': {'index': 'late-copy'}}"
-                .formatted(free));
+                .formatted(FREE));
     var removal = calls.send("POST /late-free/_delete_by_query?q=title:seal", "");
 
     assertThat(calls.ids("late-copy", "{}")).doesNotContain("held");
@@ -275,11 +290,71 @@ class AliasFiltersTest {
   }
 
   @Test
-  void anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate() {
-    mapLate("stored");
+  void aFilterThatWouldRefuseEveryReadIsRefusedAndTheOldOneStays() {
+    mapLate("live");
+    calls.ok("PUT /live/_alias/live-open", "{'filter': {'match': {'title': 'open'}}}");
+
+    var reply = calls.send("PUT /live/_alias/live-open", "{'filter': " + FREE + "}");
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text()).contains("[held]", "_update_by_query");
+    assertThat(calls.ids("live-open", "{}")).containsExactly("recent");
+  }
+
+  @Test
+  void aScrollEndsOnceItsAliasHasAnotherFilter() {
+    calls.ok("PUT /rolled", "");
+    calls.ok("PUT /rolled/_doc/1", "{'n': 1}");
+    calls.ok("PUT /rolled/_doc/2", "{'n': 1}");
+    calls.ok("PUT /rolled/_alias/rolling", "{'filter': {'term': {'n': 1}}}");
+    String id =
+        calls.ok("POST /rolling/_search?scroll=1m", "{'size': 1}").path("_scroll_id").asText();
+
+    calls.ok("PUT /rolled/_alias/rolling", "{'filter': {'term': {'n': 2}}}");
+
+    assertThat(calls.http().get("/_search/scroll/" + id).status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          reread-a | 400 | _mapping  | {'properties': {'notes': {'type': 'text', 'search_analyzer': 'asking'}}}
+          reread-b | 400 | _settings | {'analysis': {'filter': {'idle': {'type': 'synonym_graph', 'synonyms': ['sealed => closed']}}}}
+          reread-c | 400 | _mapping  | {'properties': {'note': {'type': 'alias', 'path': 'other'}}}
+          reread-d | 200 | _settings | {'analysis': {'filter': {'idle': {'type': 'synonym_graph', 'synonyms': ['car, wagon']}}}}
+          reread-e | 200 | _mapping  | {'properties': {'other': {'type': 'text', 'search_analyzer': 'asking'}}}
+          """)
+  void aChangeOfSettingsIsRefusedIfItChangesWhatAFilterMeans(
+      String index, int status, String call, String change) {
     calls.ok(
-        "PUT /stored/_alias/stored-free",
-        "{'filter': {'bool': {'must_not': {'term': {'held': true}}}}}");
+        "PUT /" + index,
+        """
+        {'settings': {'analysis': {
+           'filter': {'equals': {'type': 'synonym_graph', 'synonyms': ['sealed => closed']},
+             'idle': {'type': 'synonym_graph', 'synonyms': ['car, auto']}},
+           'analyzer': {'asking': {'tokenizer': 'standard', 'filter': ['lowercase', 'equals']},
+             'plain': {'tokenizer': 'standard', 'filter': ['lowercase', 'idle']}}}},
+         'mappings': {'properties': {'other': {'type': 'text'},
+           'notes': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'plain'}}},
+         'aliases': {'%s-open': {'filter': {'bool': {'must_not':
+           {'multi_match': {'query': 'sealed', 'fields': ['note*']}}}}}}}"""
+            .formatted(index));
+    calls.ok("PUT /" + index + "/_doc/hidden", "{'notes': 'Sealed'}");
+    calls.ok("PUT /" + index + "/_doc/shown", "{'other': 'Sealed'}");
+
+    var reply = calls.send("PUT /" + index + "/" + call, change);
+
+    assertThat(reply.status()).as(reply.text()).isEqualTo(status);
+    assertThat(reply.text()).containsAnyOf("acknowledged", "alias [" + index + "-open]");
+    assertThat(calls.ids(index + "-open", "{}")).containsExactly("shown");
+  }
+
+  @Test
+  void anAliasHidesEarlierDocumentsByAFieldThatIsMappedLate() {
+    mapLateBehind("stored", "stored-free");
 
     assertThat(calls.send("GET /stored-free/_search", "").text()).doesNotContain("Seal");
     calls.ok("POST /stored/_update_by_query?q=title:open", "");

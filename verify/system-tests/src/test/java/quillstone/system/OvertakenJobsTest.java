@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
@@ -80,6 +81,70 @@ class OvertakenJobsTest {
     for (String task : tasks) {
       assertThat(end(task).at("/error/type").asText()).isEqualTo("index_changed_exception");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          wider    | 409 | _settings | {'index.query.default_field': ['title*', 'body']}
+          narrower | 409 | _settings | {'index.query.default_field': ['body']}
+          synonym  | 409 | _mapping  | {'properties': {'title': {'type': 'text', 'search_analyzer': 'asking'}}}
+          renamed  | 409 | _mapping  | {'properties': {'title2': {'type': 'alias', 'path': 'body'}}}
+          unread   | 200 | _mapping  | {'properties': {'body': {'type': 'text', 'search_analyzer': 'asking'}}}
+          grown    | 200 | _mapping  | {'properties': {'title2': {'type': 'text'}}}
+          """)
+  void aJobEndsOnceItsQueryWouldMeanSomethingElse(
+      String index, int status, String call, String change) {
+    one.ok(
+        "PUT /" + index,
+        """
+        {'settings': {'number_of_shards': 1, 'index.query.default_field': ['title*'], 'analysis': {
+           'filter': {'equals': {'type': 'synonym_graph', 'synonyms': ['smith, smyth']}},
+           'analyzer': {'asking': {'tokenizer': 'standard', 'filter': ['lowercase', 'equals']}}}},
+         'mappings': {'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}}}}""");
+    for (int id = 0; id < 4; id++) {
+      one.ok("PUT /" + index + "/_doc/" + id, "{'title': 'Smith'}");
+    }
+    one.ok("PUT /" + index + "/_doc/other", "{'title': 'Smyth', 'body': 'Smith'}");
+    String task =
+        one.ok(
+                "POST /%s/_takedown_by_query?q=smith&scroll_size=2&requests_per_second=2&wait_for_completion=false"
+                    .formatted(index),
+                "")
+            .get("task")
+            .asText();
+
+    one.ok("PUT /" + index + "/" + call, change);
+
+    // On a very slow machine the job may end before the change.
+    String error = end(task).at("/error/type").asText();
+    List<String> left = one.ids(index, "{}");
+    assertThat(left).contains("other");
+    if (status == 200 || error.isEmpty()) {
+      assertThat(error).isEmpty();
+      assertThat(left).hasSize(1);
+    } else {
+      assertThat(error).isEqualTo("index_changed_exception");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"update", "delete"})
+  void aJobPassesOverWhatIsTakenDownBeneathIt(String verb) {
+    String index = "beneath-" + verb;
+    fill(index, 1, 600);
+    String byQuery = "POST /" + index + "/_%s_by_query?conflicts=proceed&wait_for_completion=false";
+
+    List<String> tasks =
+        Stream.of("takedown", verb)
+            .map(each -> one.ok(byQuery.formatted(each), ALL).get("task").asText())
+            .toList();
+
+    assertThat(tasks).allSatisfy(task -> assertThat(end(task).has("error")).isFalse());
+    assertThat(one.ids(index, "{}")).isEmpty();
   }
 
   @Test

@@ -1,46 +1,29 @@
 package quillstone.api.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quillstone.analysis.InvalidValueException;
-import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 
 /**
  * Reads the filters of aliases. One may be older than the fields that it names, and it guards
- * documents, so it is refused where a field's type would change its meaning, and shows nothing
- * while {@linkplain MissingFields a field's absence} might widen it, or that of a {@linkplain
+ * documents, so it is refused where a clause could not run as it is written, and shows nothing
+ * while {@linkplain DroppedClauses a field's absence} might widen it, or that of a {@linkplain
  * LateFields late field}'s values.
  */
 public final class AliasFilters {
-  private static final Pattern DATE_MATH = Pattern.compile("(?i)now([-+/].*)?|\\d.*\\|\\|.*");
-  private static final Pattern DATE_OR_NUMBER = Pattern.compile("[-+]?\\d.*");
-
   private AliasFilters() {}
 
-  /** Throws unless the mapping has the fields that the filter needs. */
+  /** Throws whatever a read through an alias with this filter would. */
   public static void requireUsable(Mapping mapping, String filter) {
-    if (!filter.isEmpty()) {
-      var parser = new QueryParser(mapping, System.currentTimeMillis());
-      var _ = limit(Queries.ALL, parser.filterOf(filter), /* secret= */ false);
-      parser.requireFilterFields();
-    }
+    var _ = new QueryParser(mapping, System.currentTimeMillis()).limited(Queries.ALL, filter);
   }
 
   /**
@@ -67,25 +50,50 @@ public final class AliasFilters {
             Queries.ALL, new QueryParser(mapping, nowMillis).filterOf(filter), /* secret= */ false);
   }
 
-  /** Gives the later mapping, unless it would spoil a filter that the earlier one can run. */
+  /**
+   * Gives the later mapping, unless it would spoil a filter that the earlier one can run, or change
+   * what that shows.
+   */
   public static Mapping requireUnspoilt(Mapping before, Mapping after, Map<String, Alias> aliases) {
+    var change = new MappingChange(before, after);
+    long nowMillis = System.currentTimeMillis();
     aliases.forEach(
         (name, alias) -> {
-          ApiException fault = faultOf(after, alias.filter());
-          if (fault != null && faultOf(before, alias.filter()) == null) {
+          String filter = alias.filter();
+          ApiException fault = faultOf(after, filter);
+          if (fault == null && keeps(change, filter, nowMillis)) {
+            return;
+          }
+          if (faultOf(before, filter) != null) {
+            return;
+          }
+          if (fault != null) {
             throw ApiException.badRequest(
                 "the filter of alias [%s] would not fit the new mapping, so map its fields first: %s"
                     .formatted(name, fault.getMessage()));
           }
-          if (fault == null
-              && !before.rules().defaultFields().equals(after.rules().defaultFields())
-              && !readsAlike(before, after, alias.filter())) {
+          if (!change.keepsSettings() || !awaitsOneOf(before, filter, after.rules().aliases())) {
             throw ApiException.badRequest(
-                "this [default_field] would change what alias [%s] shows: name the fields in its filter first"
+                "these analyzers, field aliases or [default_field] would change what alias [%s] shows: name the fields and the [analyzer] in its filter first, or remove the alias and add it again afterwards"
                     .formatted(name));
           }
         });
     return after;
+  }
+
+  private static boolean keeps(MappingChange change, String filter, long nowMillis) {
+    try {
+      return change.keeps(mapping -> read(mapping, filter, nowMillis));
+    } catch (ApiException _) {
+      return false;
+    }
+  }
+
+  /** A field alias may be the very name that a filter has been waiting for. */
+  private static boolean awaitsOneOf(Mapping mapping, String filter, Map<String, String> names) {
+    var parser = new QueryParser(mapping, System.currentTimeMillis());
+    var _ = parser.filterOf(filter);
+    return parser.missingNames().stream().anyMatch(names::containsKey);
   }
 
   /** Throws if documents may have values, by which the filter excludes, that the index lacks. */
@@ -118,20 +126,6 @@ public final class AliasFilters {
             .formatted(name, source));
   }
 
-  static Query parse(String json, Context context, Function<JsonNode, Query> parser) {
-    JsonNode clause =
-        Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
-            .requiredNode("filter");
-    Query filter =
-        context
-            .expansion()
-            .checkingRanges(
-                range -> check(range, context.mapping()),
-                () -> QueryLimits.normalized(() -> parser.apply(clause)));
-    checkRanges(filter, context.mapping());
-    return filter;
-  }
-
   /** See {@link QueryParser#limited}. */
   static Query limit(Query query, Query filter, boolean secret) {
     return new QueryDraft.Shown(filter, secret)
@@ -146,64 +140,6 @@ public final class AliasFilters {
       return null;
     } catch (ApiException refusal) {
       return refusal;
-    }
-  }
-
-  /** These leave no trace in the query: each would just match nothing, or drop its format. */
-  private static void check(FieldExpansion.NamedRange range, Mapping mapping) {
-    Field field = mapping.field(range.name());
-    if (field == null) {
-      String within = range.name() + ".";
-      if (mapping.fields().stream().anyMatch(each -> each.name().startsWith(within))) {
-        throw mistyped(range.name(), "a bound, so that field must not be an object");
-      }
-    } else if (range.hasFormat() && field.type().isTextual()) {
-      throw mistyped(range.name(), "a bound that has a [format], so that field must be a date");
-    } else {
-      try {
-        var _ = ValueQueries.range(field, range.from(), range.to(), range.dates());
-      } catch (InvalidValueException unfit) {
-        throw mistyped(range.name(), "a bound that does not fit it: " + unfit.getMessage());
-      }
-    }
-  }
-
-  private static ApiException mistyped(String field, String bound) {
-    return new ApiException(
-        400,
-        "alias_filter_parsing_exception",
-        "an alias's filter compares [%s] with %s".formatted(field, bound));
-  }
-
-  private static void checkRanges(Query query, Mapping mapping) {
-    switch (query) {
-      case Query.Bool bool ->
-          Stream.of(bool.must(), bool.should(), bool.filter(), bool.mustNot())
-              .flatMap(List::stream)
-              .forEach(clause -> checkRanges(clause, mapping));
-      case Query.DisMax best -> best.clauses().forEach(clause -> checkRanges(clause, mapping));
-      case Query.Boost boost -> checkRanges(boost.query(), mapping);
-      case Query.ConstantScore constant -> checkRanges(constant.query(), mapping);
-      case Query.TermRange range -> {
-        Field field = requireNonNull(mapping.field(range.field()));
-        checkBound(field, range.from());
-        checkBound(field, range.to());
-      }
-      default -> {}
-    }
-  }
-
-  /** Every digit sorts before the word "now", and a text is in a range if any of its words is. */
-  private static void checkBound(Field field, @Nullable String bound) {
-    if (bound == null) {
-      return;
-    }
-    boolean isMath = DATE_MATH.matcher(bound).matches();
-    if (isMath || (field.type() == Mapping.Type.TEXT && DATE_OR_NUMBER.matcher(bound).matches())) {
-      throw mistyped(
-          field.name(),
-          "[%s], so that field must be a %s"
-              .formatted(bound, isMath ? "date" : "date, a number or a keyword"));
     }
   }
 }

@@ -10,6 +10,7 @@ import quillstone.analysis.AnalyzerSpec;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.NamedAnalyzers;
 import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.Fields.Leniency;
 import quillstone.http.Values;
 import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
@@ -61,7 +62,13 @@ record Context(
     }
     // The setting may be older than some of its fields.
     return Fields.matching(
-        specs.isEmpty() && !all ? allowingUnmapped() : this, named, options.flag("lenient", all));
+        specs.isEmpty() && !all ? allowingUnmapped() : this,
+        named,
+        leniency(options.flag("lenient", all), all || specs.isEmpty()));
+  }
+
+  private static Leniency leniency(boolean lenient, boolean byDefault) {
+    return lenient && byDefault ? Leniency.BY_DEFAULT : Leniency.asked(lenient);
   }
 
   /**
@@ -76,8 +83,7 @@ record Context(
   /** What a search box searches. A field that cannot hold a word is passed over. */
   Fields boxFields() {
     List<String> named = defaultFields();
-    return Fields.matching(
-        named.contains("*") ? this : allowingUnmapped(), named, /* lenient= */ true);
+    return Fields.matching(named.contains("*") ? this : allowingUnmapped(), named, Leniency.TYPED);
   }
 
   /** The same, where a name that the mapping lacks is a field that no document has. */
@@ -128,8 +134,16 @@ record Context(
     UnmappedFields.requireIgnored(mapping, name);
     // To search all fields where there are none is no slip.
     if (!name.equals("*") || !mapping.fields().isEmpty()) {
-      expansion.missing().note(name);
+      dropped().missing(name);
     }
+  }
+
+  DroppedClauses dropped() {
+    return expansion.dropped();
+  }
+
+  RangeFaults ranges() {
+    return new RangeFaults(mapping, dropped());
   }
 
   static String quoteSuffix(Values options) {

@@ -5,11 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -32,17 +29,13 @@ public final class FieldExpansion {
 
   private final Mapping mapping;
   private final Set<String> regexps = new HashSet<>();
-  private final MissingFields missing = new MissingFields();
+  private final DroppedClauses dropped = new DroppedClauses();
   private int fieldsAtHand = 1;
   private Supplier<List<String>> indexNames = List::of;
   private int rules;
   private int clauses;
   private long chars;
   private int patterns;
-  private @Nullable Consumer<NamedRange> rangeCheck;
-
-  /** A range as it was written, before any field has read it. */
-  record NamedRange(String name, Bound from, Bound to, DateMath dates, boolean hasFormat) {}
 
   public FieldExpansion(Mapping mapping) {
     this.mapping = mapping;
@@ -102,8 +95,8 @@ public final class FieldExpansion {
     return patterns > 0;
   }
 
-  MissingFields missing() {
-    return missing;
+  DroppedClauses dropped() {
+    return dropped;
   }
 
   /** For how many fields the latest clause is made. */
@@ -124,22 +117,6 @@ public final class FieldExpansion {
           "a query may have at most "
               + MAX_CHARS
               + " characters, counted once for each field that is searched: name fewer fields");
-    }
-  }
-
-  /** Reads a query, whose ranges must pass the check. */
-  <T> T checkingRanges(Consumer<NamedRange> check, Supplier<T> read) {
-    rangeCheck = check;
-    try {
-      return read.get();
-    } finally {
-      rangeCheck = null;
-    }
-  }
-
-  void check(NamedRange range) {
-    if (rangeCheck != null) {
-      rangeCheck.accept(range);
     }
   }
 

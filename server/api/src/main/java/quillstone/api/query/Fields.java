@@ -4,12 +4,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
+import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
+import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
@@ -19,9 +25,29 @@ import quillstone.model.search.QueryDraft;
  * The fields that one clause searches, with their boosts. One that the mapping lacks is refused or,
  * if it is to be ignored, left out.
  *
- * @param lenient whether a value that does not fit a field matches nothing there, rather than fail
+ * @param isPart whether the clause searches others too
  */
-record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenient) {
+record Fields(
+    FieldExpansion expansion, Map<Field, Float> boosts, Leniency leniency, boolean isPart) {
+  /**
+   * What becomes of a clause in a field that cannot run it. With any but the first it matches
+   * nothing there, and {@link DroppedClauses} hears of it if a document could have matched.
+   */
+  enum Leniency {
+    /** It is refused. */
+    NONE,
+    /** The clause names its fields, so the value may be a slip that was meant for this one. */
+    ASKED,
+    /** It names none, so a date or a number is expected to pass over a word. */
+    BY_DEFAULT,
+    /** The same, but it is refused if no text field can run it. */
+    TYPED;
+
+    static Leniency asked(boolean lenient) {
+      return lenient ? ASKED : NONE;
+    }
+  }
+
   /** The document's id, which queries may treat as a keyword. */
   static final Field ID = Field.of("_id", Mapping.Type.KEYWORD);
 
@@ -30,17 +56,22 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
 
   private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
 
+  private Fields(FieldExpansion expansion, Map<Field, Float> boosts, Leniency leniency) {
+    this(expansion, boosts, leniency, /* isPart= */ false);
+  }
+
   /** The field with exactly this name. */
   static Fields named(Context context, String name, boolean lenient) {
     Field field = lookUp(context, name);
-    return new Fields(context.expansion(), field == null ? Map.of() : Map.of(field, 1f), lenient);
+    return new Fields(
+        context.expansion(), field == null ? Map.of() : Map.of(field, 1f), Leniency.asked(lenient));
   }
 
   /**
    * Reads names such as {@code title^2} and {@code body*}. As in OpenSearch, a name that is
    * repeated has its last boost, and the boosts of different names that fit one field multiply.
    */
-  static Fields matching(Context context, List<String> specs, boolean lenient) {
+  static Fields matching(Context context, List<String> specs, Leniency leniency) {
     var byPattern = new LinkedHashMap<String, Float>();
     for (String spec : specs) {
       int sign = spec.indexOf('^');
@@ -52,7 +83,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     byPattern.forEach(
         (pattern, boost) ->
             expand(context, pattern).forEach(field -> boosts.merge(field, boost, (a, b) -> a * b)));
-    return new Fields(context.expansion(), boosts, lenient);
+    return new Fields(context.expansion(), boosts, leniency);
   }
 
   /** Each field's sub-field with this suffix where it has one, as for quoted text. */
@@ -64,7 +95,7 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     // Each look-up goes through the mapping.
     expansion.count(boosts.size(), 0);
     if (mapping.fields().stream().noneMatch(field -> field.name().endsWith(suffix))) {
-      expansion.missing().note("*" + suffix);
+      expansion.dropped().missing("*" + suffix);
     }
     var suffixed = new LinkedHashMap<Field, Float>();
     boosts.forEach(
@@ -73,7 +104,57 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
           suffixed.merge(
               exact == null ? field : context.reading().apply(exact), boost, (a, b) -> a * b);
         });
-    return new Fields(expansion, suffixed, lenient);
+    return new Fields(expansion, suffixed, leniency);
+  }
+
+  /** Some of them, which a clause searches apart from the others. */
+  Fields part(Map<Field, Float> some) {
+    return new Fields(expansion, some, leniency, /* isPart= */ true);
+  }
+
+  /**
+   * Reports a text of stop words or signs, for a clause that would then exclude or demand nothing.
+   *
+   * @param quoted whether it is a phrase
+   */
+  void checkHasWords(String text, boolean quoted) {
+    if (!expansion.dropped().isStrict()) {
+      return;
+    }
+    expansion.count(boosts.size(), text.length());
+    Field blind =
+        firstLeftOut(
+            field ->
+                TextQueries.tokens(
+                        field,
+                        quoted ? Analyzers.ofPhrases(field) : Analyzers.ofQueries(field),
+                        text,
+                        1)
+                    .isEmpty());
+    if (blind != null) {
+      expansion
+          .dropped()
+          .unfit(
+              "looks for [%s], of which [%s] indexes no word: leave it out, or name a field that does"
+                  .formatted(text, blind.name()));
+    }
+  }
+
+  /** A text field that fails, while no other stands in for it with the same text. */
+  private @Nullable Field firstLeftOut(Predicate<Field> fails) {
+    Map<Boolean, List<Field>> byFailure = texts().collect(Collectors.partitioningBy(fails));
+    Set<String> searched =
+        byFailure.getOrDefault(false, List.of()).stream()
+            .map(Field::path)
+            .collect(Collectors.toSet());
+    return byFailure.getOrDefault(true, List.of()).stream()
+        .filter(field -> !searched.contains(field.path()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<Field> texts() {
+    return boosts.keySet().stream().filter(field -> field.type() == Mapping.Type.TEXT);
   }
 
   /** Whether none of them indexes this word, such as a stop word, of the text at this path. */
@@ -98,11 +179,27 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
     }
     expansion.count(boosts.size(), chars);
     var clauses = new ArrayList<Query>(boosts.size());
+    Map<Field, String> faults = null;
     for (var entry : boosts.entrySet()) {
-      Query query = attempt(entry.getKey(), build);
+      Query query;
+      try {
+        query = attempt(entry.getKey(), build);
+      } catch (InvalidValueException e) {
+        faults = faults == null ? new LinkedHashMap<>() : faults;
+        faults.put(
+            entry.getKey(),
+            "cannot query field [" + entry.getKey().name() + "]: " + e.getMessage());
+        query = Queries.NONE;
+      }
       if (query != null) {
         clauses.add(Queries.boosted(query, entry.getValue()));
       }
+      if (faults != null && leniency == Leniency.NONE) {
+        break;
+      }
+    }
+    if (faults != null) {
+      refuseOrReport(faults);
     }
     return clauses.isEmpty() ? null : Queries.bestOf(clauses, tieBreaker);
   }
@@ -114,22 +211,42 @@ record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenien
   }
 
   private @Nullable Query attempt(Field field, Function<Field, ? extends @Nullable Query> build) {
-    try {
-      Query query = build.apply(field);
-      if (field.distinctTerms() && query != null && needsPositions(query)) {
-        ProximityRules.requirePositions(field);
-      }
-      return field.equals(INDEX) && query != null
-          ? IndexQueries.decided(query, expansion.indexNames())
-          : query;
-    } catch (InvalidValueException e) {
-      if (lenient) {
-        return Queries.NONE;
-      }
-      throw new ApiException(
-          400,
-          "query_shard_exception",
-          "cannot query field [" + field.name() + "]: " + e.getMessage());
+    Query query = build.apply(field);
+    if (field.distinctTerms() && query != null && needsPositions(query)) {
+      ProximityRules.requirePositions(field);
+    }
+    return field.equals(INDEX) && query != null
+        ? IndexQueries.decided(query, expansion.indexNames())
+        : query;
+  }
+
+  /** A text field holds any value, so there a fault always loses what the clause was to find. */
+  private void refuseOrReport(Map<Field, String> faults) {
+    String first = faults.values().iterator().next();
+    if (leniency == Leniency.NONE) {
+      throw new ApiException(400, UnmappedFields.IN_SEARCH, first);
+    }
+    if (leniency == Leniency.TYPED && texts().allMatch(faults::containsKey)) {
+      texts()
+          .findFirst()
+          .ifPresent(
+              text -> {
+                throw new ApiException(
+                    400, UnmappedFields.IN_SEARCH, Objects.requireNonNull(faults.get(text)));
+              });
+    }
+    DroppedClauses dropped = expansion.dropped();
+    if (!dropped.isStrict()) {
+      return;
+    }
+    String lost = faults.get(firstLeftOut(faults::containsKey));
+    boolean inAll = !isPart && faults.size() == boosts.size();
+    if (lost != null || (inAll && leniency == Leniency.ASKED)) {
+      dropped.unfit(lost == null ? first : lost);
+    } else if (leniency == Leniency.ASKED) {
+      dropped.passedOver(first);
+    } else if (inAll) {
+      dropped.fitsNoField(first);
     }
   }
 

@@ -1,6 +1,7 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.search.BooleanClause;
@@ -40,7 +41,31 @@ final class LooseWords {
     var words = new LooseWords(context, Context.isAnd(options, "default_operator"));
     words.findRows(parsed);
     words.endRow();
+    if (context.dropped().isStrict()) {
+      checkExcluded(parsed, context.dropped().isInExclusion());
+    }
     return resolved(parsed, Queries.minimumOf(options) != null);
+  }
+
+  /** Reports what is excluded by words that are not indexed. A stop word among others is idle. */
+  private static void checkExcluded(Query query, boolean excluded) {
+    switch (query) {
+      case LooseWord word when excluded ->
+          word.fields().checkHasWords(word.text(), /* quoted= */ false);
+      case BoostQuery boosted -> checkExcluded(boosted.getQuery(), excluded);
+      case BooleanQuery group -> {
+        var together = new LinkedHashMap<Fields, String>();
+        for (BooleanClause clause : group) {
+          if (excluded && clause.isRequired() && clause.query() instanceof LooseWord word) {
+            together.merge(word.fields(), word.text(), (some, more) -> some + " " + more);
+          } else {
+            checkExcluded(clause.query(), excluded || clause.isProhibited());
+          }
+        }
+        together.forEach((fields, text) -> fields.checkHasWords(text, /* quoted= */ false));
+      }
+      default -> {}
+    }
   }
 
   private void findRows(Query query) {

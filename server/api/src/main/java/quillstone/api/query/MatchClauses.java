@@ -78,6 +78,10 @@ record MatchClauses(Context context) {
     context.beginWords(options);
     var fuzziness = Fuzziness.ofMatch(options);
     boolean allIfNoTerms = options.choice("zero_terms_query", "none", "all").equals("all");
+    if (context.dropped().isInExclusion() && !allIfNoTerms) {
+      fields.checkHasWords(
+          text, type == MatchMode.Type.PHRASE || type == MatchMode.Type.PHRASE_PREFIX);
+    }
     var mode =
         new MatchMode(
             context.text(),

@@ -149,7 +149,7 @@ record MatchMode(
     for (Map<Field, Float> group : groups.values()) {
       clauses.add(
           group.size() == 1
-              ? search(new Fields(fields.expansion(), group, fields.lenient()), text)
+              ? search(fields.part(group), text)
               : blended(fields.expansion(), group, text));
     }
     List<Query> made = clauses.stream().filter(Objects::nonNull).toList();

@@ -56,7 +56,7 @@ final class MoreLikeThis {
     }
     boolean strict = options.flag("fail_on_unsupported_field", true);
     var fields = new ArrayList<Field>();
-    for (Field field : Fields.matching(context, names, /* lenient= */ false).boosts().keySet()) {
+    for (Field field : Fields.matching(context, names, Fields.Leniency.NONE).boosts().keySet()) {
       if (field.type().isTextual() && !field.equals(Fields.ID)) {
         fields.add(field);
       } else if (strict && names.contains(field.name())) {

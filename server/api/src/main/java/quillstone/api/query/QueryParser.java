@@ -1,5 +1,6 @@
 package quillstone.api.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
+import quillstone.api.query.DroppedClauses.Purpose;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Glob;
@@ -37,8 +39,8 @@ public final class QueryParser {
   /** How many of the clauses around the one being read need not match in a hit. */
   private int optionalDepth;
 
-  /** How many of them are excluded. */
-  private int excludedDepth;
+  /** Whether a job takes each name that the mapping lacks as empty. */
+  private boolean ignoresUnmapped;
 
   private @Nullable ApiException refusalIfNoMatch;
 
@@ -108,13 +110,26 @@ public final class QueryParser {
 
   /** Another for the same request, which takes any name that the mapping lacks as empty. */
   public QueryParser ignoringUnmapped() {
-    return new QueryParser(
-            context.mapping().allowingUnmapped(),
-            context.dates().nowMillis(),
-            regexps(),
-            likenesses)
-        .among(searched)
-        .on(context.expansion()::indexNames);
+    var other =
+        new QueryParser(
+                context.mapping().allowingUnmapped(),
+                context.dates().nowMillis(),
+                regexps(),
+                likenesses)
+            .among(searched)
+            .on(context.expansion()::indexNames);
+    other.ignoresUnmapped = true;
+    return dropped().isStrict() ? other.forJob() : other;
+  }
+
+  /**
+   * Tells it that documents are removed or written by the query. It then refuses a clause that
+   * cannot run, and a field that is not indexed, unless that only narrows the query and is no slip:
+   * another index of the request has it, or none has any field yet.
+   */
+  public QueryParser forJob() {
+    dropped().readFor(Purpose.JOB);
+    return this;
   }
 
   /** The fields of all the indices that the request names. */
@@ -123,7 +138,7 @@ public final class QueryParser {
   }
 
   public Query parse(JsonNode query) {
-    return QueryLimits.normalized(
+    return whole(
         () -> {
           Query whole = clause("query", query);
           Rescoring.Part scored = parts.of(whole);
@@ -141,7 +156,35 @@ public final class QueryParser {
 
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
-    return QueryLimits.normalized(() -> ended(QueryString.fromUrl(context.analyzedBy(url), url)));
+    return whole(() -> ended(QueryString.fromUrl(context.analyzedBy(url), url)));
+  }
+
+  private Query whole(Supplier<Query> build) {
+    Query query = checked(build);
+    if (dropped().isStrict()) {
+      dropped()
+          .requireHarmless(
+              _ -> ignoresUnmapped,
+              this::isNoSlip,
+              "the index has no field [%s] to search: correct the name, or set [ignore_unmapped] to take it as empty in every document");
+    }
+    return query;
+  }
+
+  private boolean isNoSlip(String name) {
+    return searched.fields().isEmpty()
+        || Stream.concat(
+                searched.fields().stream().map(Mapping.Field::name),
+                searched.rules().aliases().keySet().stream())
+            .anyMatch(known -> Glob.matches(name, known) || known.startsWith(name + "."));
+  }
+
+  private Query checked(Supplier<Query> build) {
+    Query query = QueryLimits.normalized(build);
+    if (dropped().isStrict()) {
+      context.ranges().checkBuilt(query);
+    }
+    return query;
   }
 
   /** Reads a further query of the request, whose scores play no part. */
@@ -173,42 +216,34 @@ public final class QueryParser {
   }
 
   /** Throws if the filter that was read cannot be used until the mapping has gained some field. */
-  void requireFilterFields() {
-    missing()
+  private void requireFilterFields() {
+    dropped()
         .requireHarmless(
+            _ -> false,
             _ -> true,
             "an alias's filter names [%s], which the index lacks, and so might show what it is to hide: correct the name, or map that field");
   }
 
   /** Reads an alias's filter, even if that cannot be used yet. */
   Query filterOf(String json) {
-    return AliasFilters.parse(json, context, node -> clause("filter", node, Share.NOTHING));
+    JsonNode filter =
+        Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
+            .requiredNode("filter");
+    dropped().readFor(Purpose.FILTER);
+    return checked(() -> clause("filter", filter, Share.NOTHING));
   }
 
-  /**
-   * For a query by which documents are removed or written. Throws if it named a field that is not
-   * indexed, unless that only narrows it and is no slip: another index of the request has it, or
-   * none has any field yet.
-   */
-  public void requireKnownFields() {
-    missing()
-        .requireHarmless(
-            name ->
-                searched.fields().isEmpty()
-                    || searched.fields().stream()
-                        .anyMatch(
-                            field ->
-                                Glob.matches(name, field.name())
-                                    || field.name().startsWith(name + ".")),
-            "the index has no field [%s] to search: correct the name, or set [ignore_unmapped] to take it as empty in every document");
+  /** Those of the query that was read which stand for no field. */
+  List<String> missingNames() {
+    return dropped().missingNames();
   }
 
-  private MissingFields missing() {
-    return context.expansion().missing();
+  private DroppedClauses dropped() {
+    return context.dropped();
   }
 
   private Query ended(Query clause) {
-    return missing().endClause(clause, excludedDepth > 0);
+    return dropped().endClause(clause);
   }
 
   /** What is wrong with the query that was read, if it proves to match nothing. */
@@ -253,12 +288,21 @@ public final class QueryParser {
   /** Reads a saved search. It takes the names of clauses out of the tree. */
   SavedQuery parseSaved(JsonNode query) {
     named = new LinkedHashMap<>();
-    Query read = QueryLimits.normalized(() -> clause("query", query, Share.NOTHING));
+    Query read = checked(() -> clause("query", query, Share.NOTHING));
     return new SavedQuery(
-        read,
-        named,
-        context.expansion().hasReadPatterns() || !missing().isEmpty(),
-        missing().anyThatEmpties());
+        read, named, context.expansion().hasReadPatterns() || !missingNames().isEmpty());
+  }
+
+  /** The same for one that is to be saved, all of which must run. */
+  SavedQuery parseToSave(JsonNode query) {
+    dropped().readFor(Purpose.ALERT);
+    SavedQuery saved = parseSaved(query);
+    dropped()
+        .requireHarmless(
+            _ -> false,
+            _ -> false,
+            "the saved search names [%s], which the index lacks: map that field first, or put the text in quotes");
+    return saved;
   }
 
   private void refuseIfNoMatch(ApiException refusal) {
@@ -419,9 +463,9 @@ public final class QueryParser {
     List<Query> must = clauses(body, "must", oneScores ? Share.WHOLE : Share.PART);
     List<Query> should = clauses(body, "should", Share.PART);
     List<Query> filter = clauses(body, "filter", Share.NOTHING);
-    excludedDepth++;
+    dropped().beginExclusion();
     List<Query> mustNot = clauses(body, "must_not", Share.NOTHING);
-    excludedDepth--;
+    dropped().endExclusion();
     String minimum = Queries.minimumOf(body);
     var _ = body.choice("adjust_pure_negative", "true");
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {

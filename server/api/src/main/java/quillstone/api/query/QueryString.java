@@ -2,6 +2,7 @@ package quillstone.api.query;
 
 import static quillstone.api.query.Queries.embed;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -15,6 +16,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
+import quillstone.api.query.Fields.Leniency;
 import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
@@ -68,6 +70,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** The query of the clause being read, if that is several words with no operator between. */
   private @Nullable Query run;
+
+  /** One for each run of plain words. They matter once the query proves to exclude something. */
+  private final List<Runnable> wordChecks = new ArrayList<>(0);
+
+  private boolean excludes;
 
   private final Alternatives alternatives = new Alternatives();
 
@@ -174,6 +181,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         return Queries.NONE;
       }
       Query parsed = parse(text);
+      if (excludes || context.dropped().isInExclusion()) {
+        wordChecks.forEach(Runnable::run);
+      }
       return QueryLimits.checkedParse(
           loose ? LooseWords.resolve(context, options, parsed) : parsed);
     } catch (ParseException | IllegalArgumentException e) {
@@ -209,6 +219,14 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           typed && name == null ? typedWord(text) : unquoted.search(fields, text));
     }
     Query words = embed(unquoted.search(fields, text));
+    if (context.dropped().isStrict()) {
+      // Among plain words a stop word is idle, but nobody names a field for nothing.
+      Runnable check = () -> fields.checkHasWords(text, /* quoted= */ false);
+      wordChecks.add(check);
+      if (words == null && name != null && !name.equals(getField())) {
+        check.run();
+      }
+    }
     run = text.contains(" ") ? words : null;
     return words;
   }
@@ -219,8 +237,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       return exists(text);
     }
     int bounded = Math.clamp(slop, 0, Context.MAX_SLOP);
+    Fields fields = fieldsOf(name).withSuffix(context, quoteSuffix);
+    fields.checkHasWords(text, /* quoted= */ true);
     return best(
-        fieldsOf(name).withSuffix(context, quoteSuffix),
+        fields,
         text.length(),
         each ->
             isNoDateThere(name, each, text)
@@ -258,7 +278,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     var lower = new Bound(from, fromIncluded);
     var upper = new Bound(to, toIncluded);
     if (name != null && !name.equals(getField())) {
-      context.expansion().check(new FieldExpansion.NamedRange(name, lower, upper, dates, false));
+      context.ranges().checkWritten(name, lower, upper, dates, /* hasFormat= */ false);
     }
     return best(
         fieldsOf(name),
@@ -362,6 +382,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   /** As in OpenSearch, each word of a run in one field counts for minimum_should_match. */
   @Override
   protected void addClause(List<BooleanClause> clauses, int conj, int mods, @Nullable Query query) {
+    excludes |= mods == MOD_NOT;
     if (groupsAlternatives()) {
       alternatives.add(clauses, conj == CONJ_OR, mods == MOD_NOT, query);
     } else if (query instanceof BooleanQuery words && words.equals(run) && conj == 0 && mods == 0) {
@@ -383,7 +404,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private Fields fieldsOf(@Nullable String name) {
     return name == null || name.equals(getField())
         ? defaultFields
-        : Fields.matching(ofNames, List.of(name), defaultFields.lenient() && !typed);
+        : Fields.matching(
+            ofNames,
+            List.of(name),
+            Leniency.asked(defaultFields.leniency() != Leniency.NONE && !typed));
   }
 
   private @Nullable Query best(

@@ -5,11 +5,10 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import quillstone.analysis.InvalidValueException;
 import quillstone.analysis.Rescans;
 import quillstone.api.input.JsonTrees;
-import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
@@ -20,21 +19,23 @@ import quillstone.model.search.Query;
  *
  * @param named its clauses that have a {@code _name}
  * @param takesNewFields whether a field that is added later could be among those that it searches
- * @param lacking a field that is not mapped, and without which one of its clauses matches nothing
  */
-public record SavedQuery(
-    Query query, Map<String, Query> named, boolean takesNewFields, @Nullable String lacking) {
+public record SavedQuery(Query query, Map<String, Query> named, boolean takesNewFields) {
   /** Every replica reads it when it is put, and a coordinator whenever it may match. */
   private static final int MAX_BYTES = 256 << 10;
 
   /** Throws an {@link ApiException} unless the mapping can run it. */
   public static SavedQuery parse(Mapping mapping, byte[] json, long nowMillis) {
+    return read(json, new QueryParser(mapping, nowMillis)::parseSaved);
+  }
+
+  private static SavedQuery read(byte[] json, Function<JsonNode, SavedQuery> parser) {
     if (json.length > MAX_BYTES) {
       throw ApiException.badRequest("a saved search may have at most " + MAX_BYTES + " bytes");
     }
     try {
       JsonNode tree = JsonTrees.read(json);
-      return Rescans.charged(() -> new QueryParser(mapping, nowMillis).parseSaved(tree));
+      return Rescans.charged(() -> parser.apply(tree));
     } catch (IOException | NumberFormatException | InvalidValueException e) {
       throw ApiException.badRequest("the saved search cannot be read: " + e.getMessage());
     }
@@ -60,7 +61,8 @@ public record SavedQuery(
   }
 
   /**
-   * Throws unless each saved search of a valid source could match, so that none fails in silence.
+   * Throws unless each saved search of a valid source runs as it is written, so that none fails in
+   * silence.
    */
   public static void requireUsable(Mapping mapping, SourceParser parser, byte[] source) {
     var seen = new HashSet<String>();
@@ -71,14 +73,7 @@ public record SavedQuery(
           if (!seen.add(field.name())) {
             throw ApiException.badRequest("[" + field.name() + "] takes only one query");
           }
-          String lacking = parse(mapping, json, System.currentTimeMillis()).lacking;
-          if (lacking != null) {
-            throw new ApiException(
-                400,
-                UnmappedFields.IN_SEARCH,
-                "the saved search names [%s], which the index lacks: map that field first"
-                    .formatted(lacking));
-          }
+          var _ = read(json, new QueryParser(mapping, System.currentTimeMillis())::parseToSave);
         });
   }
 }

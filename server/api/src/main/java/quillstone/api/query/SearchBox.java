@@ -42,6 +42,12 @@ final class SearchBox {
       pattern("\"((?:[^\"\\\\]|\\\\.)*+|[^\"]*+)\"(~[0-9]{1,9}+(?:\\.[0-9]++)?+)?");
 
   private static final Pattern FIELD = pattern(NAME);
+
+  /** What may be a field's name if the mapping says so, with whatever signs. */
+  private static final Pattern ANY_NAME =
+      pattern("((?:\\\\.|[^\\s():\"|\\\\])++):(?=[^\\s)|])(?!//)");
+
+  private static final Pattern REGEXP = pattern("/(?:\\\\.|[^/\\s\\\\])*+/" + WORD_END);
   private static final Pattern IDLE = pattern("\\s++|\\++|AND" + WORD_END);
   static final Pattern OR = pattern("\\|++|OR" + WORD_END);
 
@@ -89,7 +95,7 @@ final class SearchBox {
   private static final float ID_BOOST = 1000;
 
   private final Mapping mapping;
-  private final MissingFields missing;
+  private final FieldExpansion expansion;
 
   /** What is a field in any index of the request is one in all of them. */
   private final Mapping searched;
@@ -120,7 +126,7 @@ final class SearchBox {
   private SearchBox(Context context, Mapping searched, String text, boolean hasConnectors) {
     connectors = hasConnectors ? new ConnectorReader(text) : null;
     this.mapping = context.mapping();
-    this.missing = context.expansion().missing();
+    this.expansion = context.expansion();
     this.searched = searched;
     this.text = text;
     lastRangeEnd = Math.max(text.lastIndexOf(']'), text.lastIndexOf('}'));
@@ -224,9 +230,10 @@ final class SearchBox {
       } else if (connectors != null && take(ConnectorReader.CONNECTOR)) {
         throw ConnectorReader.unjoined(taken.group());
       } else if (!take(IDLE) && !take(BOOSTED)) {
-        String field = take(FIELD) ? taken.group() : "";
+        String mapped = mappedName();
+        String field = mapped.isEmpty() && take(FIELD) ? taken.group() : mapped;
         negations += not ? 1 : 0;
-        String operand = field.isEmpty() ? "" : textWithColon(field);
+        String operand = field.equals(mapped) ? "" : textWithColon(field);
         if (operand.isEmpty()) {
           namesField |= !field.isEmpty();
           operand = chain(field, inField);
@@ -250,6 +257,43 @@ final class SearchBox {
     return out.append(waiting).toString();
   }
 
+  /** Takes the name or pattern of some field with its colon, as a query string spells it. */
+  private String mappedName() {
+    int start = at;
+    if (!take(ANY_NAME)) {
+      return "";
+    }
+    String name = unescaped(taken.group(1));
+    if (isMapped(name)) {
+      if (take(REGEXP)) {
+        throw ApiException.badRequest(
+            "a search box takes no regular expression: put the value %s in quotes"
+                .formatted(taken.group()));
+      }
+      return escaped(name, "") + ":";
+    }
+    at = start;
+    // It stays text, as 46App.:1247 must, but may as well be a slip.
+    if (!take(FIELD) && name.codePoints().anyMatch(Character::isLetter)) {
+      expansion.dropped().missing(name);
+    }
+    at = start;
+    return "";
+  }
+
+  private boolean isMapped(String name) {
+    if (name.contains("*")) {
+      return name.codePoints().anyMatch(Character::isLetter) && !expansion.fitting(name).isEmpty();
+    }
+    return Stream.of(mapping, searched)
+        .flatMap(
+            each ->
+                Stream.concat(
+                    each.declared().stream().map(Mapping.Field::name),
+                    each.rules().aliases().keySet().stream()))
+        .anyMatch(known -> (known + ".").startsWith(name + "."));
+  }
+
   /** Nothing for an operator that is a sign. */
   private static String asWord(String operator) {
     return SPELLED.matcher(operator).matches() ? " " + unspelled(operator) : "";
@@ -262,9 +306,7 @@ final class SearchBox {
    */
   private String textWithColon(String nameAndColon) {
     String name = nameAndColon.substring(0, nameAndColon.length() - 1);
-    if (name.startsWith("_")
-        || Stream.concat(mapping.fields().stream(), searched.fields().stream())
-            .anyMatch(field -> (field.name() + ".").startsWith(name + "."))) {
+    if (name.startsWith("_")) {
       return "";
     }
     boolean oneWord = take(WORD_AHEAD);
@@ -273,7 +315,7 @@ final class SearchBox {
     if (!(oneWord || inTitle) || !(take(PHRASE) || take(WORD))) {
       return "";
     }
-    missing.note(name);
+    expansion.dropped().missing(name);
     if (strangeName == null && !mapping.ignores(name)) {
       strangeName = name;
     }
@@ -286,7 +328,7 @@ final class SearchBox {
     if (connectors == null) {
       return "";
     }
-    Mapping.Field named = mapping.field(nameAndColon.replace(":", ""));
+    Mapping.Field named = mapping.field(unescaped(nameAndColon.replace(":", "")));
     ConnectorChain chain =
         nameAndColon.isEmpty()
             ? connectors.chainAt(at, inField)

@@ -4,6 +4,7 @@ import static quillstone.api.query.Queries.embed;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.Query;
@@ -12,6 +13,9 @@ import quillstone.api.input.Options;
 
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
+  private static final Pattern EXCLUDED_WORDS =
+      Pattern.compile("(?<![^\\s(|+])-(?:\\([^()*~\"]++\\)|[^\\s()|+*~\"]++(?![*~]))");
+
   private final Context context;
   private final boolean loose;
   private final Fields fields;
@@ -38,6 +42,16 @@ final class SimpleQueryString extends SimpleQueryParser {
     String plain = (flags(options) & PHRASE_OPERATOR) == 0 ? text : CurlyQuotes.straighten(text);
     var parser = new SimpleQueryString(context, options);
     Query parsed = parser.parse(plain);
+    if (context.dropped().isStrict() && !parser.loose) {
+      // Lucene's parser leaves no trace of a word that it has dropped.
+      if (context.dropped().isInExclusion()) {
+        parser.fields.checkHasWords(plain, /* quoted= */ false);
+      }
+      EXCLUDED_WORDS
+          .matcher(plain)
+          .results()
+          .forEach(words -> parser.fields.checkHasWords(words.group(), /* quoted= */ false));
+    }
     return Queries.withMinimum(
         QueryLimits.checkedParse(
             parser.loose ? LooseWords.resolve(context, options, parsed) : parsed),
@@ -54,6 +68,7 @@ final class SimpleQueryString extends SimpleQueryParser {
 
   @Override
   protected @Nullable Query newPhraseQuery(String text, int slop) {
+    quotedFields.checkHasWords(text, /* quoted= */ true);
     int bounded = Math.min(slop, Context.MAX_SLOP);
     return embed(
         quotedFields.best(

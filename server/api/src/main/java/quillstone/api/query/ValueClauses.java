@@ -74,10 +74,7 @@ record ValueClauses(Context context) {
     if (from.value() == null && to.value() == null) {
       return ValueQueries.exists(context, name);
     }
-    context
-        .expansion()
-        .check(
-            new FieldExpansion.NamedRange(name, from, to, dates, options.text("format") != null));
+    context.ranges().checkWritten(name, from, to, dates, options.text("format") != null);
     return field(name).each(field -> ValueQueries.range(field, from, to, dates));
   }
 

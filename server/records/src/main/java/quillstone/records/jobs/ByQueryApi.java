@@ -3,9 +3,6 @@ package quillstone.records.jobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,9 +40,6 @@ public record ByQueryApi(
     /** Returns once none can take a name without what the index has now, unless it is unwanted. */
     void catchUp(int source, BooleanSupplier wanted);
   }
-
-  private static final int USUALLY_PREVIEWED = 100;
-  private static final int MAX_PREVIEWED = 10_000;
 
   public List<Route> routes() {
     return List.of(
@@ -91,8 +85,8 @@ public record ByQueryApi(
     if (url.flag("dry_run", false)) {
       long maxDocs = options.limits().maxDocs();
       int size =
-          (int) Math.min(maxDocs, url.count("dry_run_size", USUALLY_PREVIEWED, MAX_PREVIEWED));
-      return completedFuture(jobs.preview(size, () -> preview(all, size, maxDocs)));
+          (int) Math.min(maxDocs, url.count("dry_run_size", DryRun.USUAL_SIZE, DryRun.MAX_SIZE));
+      return completedFuture(jobs.preview(size, new DryRun(all, action, size, maxDocs)::answer));
     }
     return jobs.start(
         "indices:data/write/" + verb + "/byquery",
@@ -167,18 +161,5 @@ public record ByQueryApi(
     } catch (InvalidValueException e) {
       throw ApiException.badRequest(e.getMessage());
     }
-  }
-
-  private static Response preview(List<Matches> all, int size, long maxDocs) {
-    ObjectNode json = JsonNodeFactory.instance.objectNode().put("dry_run", true);
-    ArrayNode shown =
-        json.put("total", Math.min(maxDocs, all.stream().mapToLong(Matches::count).sum()))
-            .putArray("hits");
-    for (Matches matches : all) {
-      matches
-          .first(size - shown.size())
-          .forEach(id -> shown.addObject().put("_index", matches.index().name()).put("_id", id));
-    }
-    return LocalJobs.respond(200, json);
   }
 }

@@ -9,6 +9,7 @@ import quillstone.api.query.Exclusions;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.SourceParser;
@@ -58,6 +59,15 @@ final class LateExclusions {
     }
     allCompleteSince = completeSince.values().stream().reduce(0, Math::max);
     parser = parserOf(mapping);
+  }
+
+  /** Whether the mapping's record allows that any document has such a value. */
+  boolean mayRefuseAny() {
+    LateFields late = LateFields.of(mapping);
+    return completeSince.keySet().stream()
+        .anyMatch(
+            name ->
+                late.feeding(name, mapping) != null || !late.unchecked(name, mapping).isEmpty());
   }
 
   /** Whether only its source can clear it. This needs none. */

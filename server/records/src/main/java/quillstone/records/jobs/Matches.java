@@ -1,11 +1,13 @@
 package quillstone.records.jobs;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
+import quillstone.api.query.MappingChange;
 import quillstone.api.query.QueryParser;
 import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
@@ -21,8 +23,9 @@ import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
 
 /**
- * The documents of one index that a query matches, by the mapping as it is at each search. It goes
- * by no answer that lacks a shard. Thread-safe, and it blocks.
+ * The documents of one index that a query matches. The query takes in new fields, and any other
+ * change of its meaning ends the job. It goes by no answer that lacks a shard. Thread-safe, and it
+ * blocks.
  */
 public final class Matches {
   private static final List<SortKey> BY_ID = List.of(new SortKey(SortKey.ID, false));
@@ -38,13 +41,14 @@ public final class Matches {
   }
 
   private final IndexBinding binding;
-  private final Function<Index, Query> parse;
+  private final Function<Mapping, Query> parse;
   private volatile Reading last;
 
-  Matches(IndexBinding binding, Function<Index, Query> parse) {
+  Matches(IndexBinding binding, Function<Mapping, Query> parse) {
     this.binding = binding;
     this.parse = parse;
-    last = new Reading(binding.first().spec().mapping(), parse.apply(binding.first()));
+    Mapping first = binding.first().spec().mapping();
+    last = new Reading(first, parse.apply(first));
   }
 
   /** Whatever filter its name has. */
@@ -56,13 +60,10 @@ public final class Matches {
   public static List<Matches> in(List<IndexBinding> indices, Function<QueryParser, Query> read) {
     long nowMillis = System.currentTimeMillis();
     Mapping all = MappingUnions.of(indices.stream().map(IndexBinding::first).toList()).getFirst();
-    Function<Index, Query> parse =
-        index -> {
-          Mapping mapping = index.spec().mapping();
+    BiFunction<Index, Mapping, Query> parse =
+        (index, mapping) -> {
           try {
-            QueryParser parser = new QueryParser(mapping, nowMillis).among(all);
-            Query query = read.apply(parser);
-            parser.requireKnownFields();
+            Query query = read.apply(new QueryParser(mapping, nowMillis).among(all).forJob());
             return new QueryParser(mapping, nowMillis).limited(query, index.filter());
           } catch (ApiException refusal) {
             throw indices.size() == 1
@@ -74,7 +75,9 @@ public final class Matches {
                         .formatted(index.name(), refusal.getMessage()));
           }
         };
-    return indices.stream().map(binding -> new Matches(binding, parse)).toList();
+    return indices.stream()
+        .map(binding -> new Matches(binding, mapping -> parse.apply(binding.first(), mapping)))
+        .toList();
   }
 
   public IndexBinding binding() {
@@ -234,16 +237,23 @@ public final class Matches {
   }
 
   private Reading readingFor(Index index) {
-    Reading reading = last;
-    if (!reading.mapping.equals(index.spec().mapping())) {
-      try {
-        reading = new Reading(index.spec().mapping(), parse.apply(index));
-      } catch (ApiException refusal) {
-        throw IndexBinding.changed(
-            index.name(), "the query does not fit its new fields: " + refusal.getMessage());
-      }
-      last = reading;
+    Reading earlier = last;
+    Mapping mapping = index.spec().mapping();
+    if (earlier.mapping.equals(mapping)) {
+      return earlier;
     }
-    return reading;
+    try {
+      if (new MappingChange(earlier.mapping, mapping).keeps(parse)) {
+        var reading = new Reading(mapping, parse.apply(mapping));
+        last = reading;
+        return reading;
+      }
+    } catch (ApiException refusal) {
+      throw IndexBinding.changed(
+          index.name(), "the query does not fit its new mapping: " + refusal.getMessage());
+    }
+    throw IndexBinding.changed(
+        index.name(),
+        "its analyzers, default fields or field aliases give the query another meaning");
   }
 }
