@@ -1,5 +1,6 @@
 package quillstone.simulation;
 
+import quillstone.model.schema.LineageIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
@@ -79,6 +80,46 @@ class StandbyDrillsTest {
     assertThat(sites.await(takedown)).isInstanceOf(Outcome.Unknown.class);
   }
 
+  @Test
+  void anEmptyIndexIsJoinedBesideTakedownsWhileTheLinkIsDown() {
+    var sites = new TwoSites(new Dice(new SplittableRandom(1)));
+    sites.await(sites.setStandby(false));
+    sites.runUntil(() -> sites.held().whole(), 20 * SECONDS);
+    sites.await(sites.create(sites.first, "copy", 2));
+    sites.losesRequests = true;
+    for (int millis = 0; millis < 200; millis++) {
+      String id = "order" + millis;
+      sites.first.world.after(millis * MILLIS, () -> sites.takeDown(Y, "real", id).isDone());
+    }
+    sites.runFor(20 * MILLIS);
+
+    assertThat(sites.await(sites.join("real", "copy"))).isTrue();
+  }
+
+  @Test
+  void aJoinThatWaitsForTheStandbySettlesItsLineageAndEndsOnceTheLinkIsBack() {
+    var sites = new TwoSites(new Dice(new SplittableRandom(1)));
+    sites.await(sites.setStandby(true));
+    sites.runUntil(() -> sites.held().whole(), 20 * SECONDS);
+    var marks = sites.held().lineage();
+    sites.await(sites.create(sites.first, "other", 1));
+    sites.await(sites.takeDown(X, "other", "filing"));
+    sites.runFor(10 * SECONDS);
+    sites.losesRequests = true;
+
+    assertThat(sites.await(sites.join("real", "other"))).isFalse();
+    assertThat(sites.await(sites.join("real", "other"))).as("sent again").isFalse();
+    assertThat(sites.takedownsIn(sites.first, sites.memberOf("real"))).containsExactly("filing");
+    int other = sites.entry(sites.first, "other").id();
+    sites.await(sites.service(sites.first, X).delete(List.of(other), false, TERMS));
+    assertThat(sites.catalog(sites.first).ownerOf(other)).isNull();
+    assertThat(sites.held().lineage()).isEqualTo(marks);
+
+    sites.losesRequests = false;
+    assertThat(sites.runUntil(() -> !sites.held().lineage().equals(marks), 30 * SECONDS)).isTrue();
+    assertThat(sites.offsite()).containsExactly("filing");
+  }
+
   private static final class Drill {
     private final Dice dice;
     private final TwoSites sites;
@@ -92,6 +133,7 @@ class StandbyDrillsTest {
     private final Map<Script, Drive.Snapshot> oldDisks = new HashMap<>();
 
     private final List<String> story = new ArrayList<>();
+    private LineageIdentity marksOfOther = LineageIdentity.NONE;
     private boolean lost;
 
     Drill(Dice dice) {
@@ -101,6 +143,7 @@ class StandbyDrillsTest {
 
     void begin() {
       sites.await(sites.create(sites.first, "other", 1));
+      marksOfOther = sites.identityOf("other");
       takeDownSome("real");
       takeDownSome("other");
       // Long enough, and their receipts say erased.
@@ -289,6 +332,9 @@ class StandbyDrillsTest {
       assertThat(sent).containsAll(list);
       if (sites.held().whole()) {
         assertThat(list).as("%s", story).containsAll(promised);
+      }
+      if (sites.held().lineage().overlaps(marksOfOther)) {
+        assertThat(list).as("it has the mark of other: %s", story).containsAll(ofOther);
       }
     }
 

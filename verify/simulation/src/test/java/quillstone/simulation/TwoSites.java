@@ -1,5 +1,6 @@
 package quillstone.simulation;
 
+import quillstone.control.state.LineageIdentities;
 import static java.util.Objects.requireNonNull;
 import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
@@ -102,6 +103,15 @@ final class TwoSites {
             .documentsOf(known)
             .write(List.of(Filing.takedown(id, ++serial)), 2 * SECONDS)
             .thenApply(List::getFirst);
+  }
+
+  CompletableFuture<Boolean> join(String one, String other) {
+    return service(first, X).join(List.of(entry(first, one).id(), entry(first, other).id()), TERMS);
+  }
+
+  LineageIdentity identityOf(String name) {
+    return LineageIdentities.in(service(first, X).means().controllers().state())
+        .of(entry(first, name).lineage());
   }
 
   boolean fence() {

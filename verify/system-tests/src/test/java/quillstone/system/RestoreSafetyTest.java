@@ -1,5 +1,6 @@
 package quillstone.system;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.system.harness.Program.quillstone;
 
@@ -216,6 +217,62 @@ class RestoreSafetyTest {
         .contains("The cluster also has", "shelved");
     assertThat(List.of(folder.resolve("all"), folder.resolve("all.ndjson")))
         .noneMatch(Files::exists);
+  }
+
+  @Test
+  void aFieldThatWasFilledDuringTheBackupIsLateIfADocumentLacksIt() {
+    one.ok("PUT /sealings", "{'mappings':{'dynamic':false}}");
+    one.ok("PUT /sealings/_doc/1", "{'sealed':true,'pages':'n/a'}");
+    Path backup = folder.resolve("sealings");
+    run("backup", "sealings", backup, "--part=1/1").expectSuccess();
+    one.ok(
+        "PUT /sealings/_mapping",
+        "{'properties':{'sealed':{'type':'boolean'},'pages':{'type':'integer'}}}");
+    one.ok("PUT /sealings/_doc/1", "{'sealed':true}");
+    one.ok("POST /sealings/_update_by_query", "");
+    run("backup", "sealings", backup, "--resume").expectSuccess();
+
+    run("restore", "sealings-2", backup, NO_LIST).expectSuccess();
+
+    String filter = "{'filter':{'bool':{'must_not':{'term':{'sealed':true}}}}}";
+    Http.Reply added = one.send("PUT /sealings-2/_alias/unsealed", filter);
+    assertThat((added.status() == 200 ? one.send("POST /unsealed/_search", "") : added).text())
+        .contains("_update_by_query");
+  }
+
+  @Test
+  void anIndexThatWouldShowOrMapMoreThanTheBackupsIsRefused() {
+    String fields = "'properties':{'title':{'type':'text'}}";
+    String hiding = "'_source':{'excludes':['ssn']},";
+    one.ok("PUT /private", "{'mappings':{'dynamic':false," + hiding + fields + "}}");
+    Path backup = folder.resolve("private");
+    run("backup", "private", backup).expectSuccess();
+
+    one.ok("PUT /showing?restoring=true", "{'mappings':{'dynamic':false," + fields + "}}");
+    assertThat(run("restore", "showing", backup, NO_LIST).output()).contains("[_source.excludes]");
+    one.ok("PUT /growing?restoring=true", "{'mappings':{" + hiding + fields + "}}");
+    assertThat(run("restore", "growing", backup, NO_LIST).output()).contains("[dynamic]");
+    one.ok("DELETE /showing,growing", "");
+  }
+
+  @Test
+  void aWalkOfTheListEndsIfItsLineageIsJoined() throws IOException {
+    one.ok("PUT /walked", "{'settings':{'number_of_shards':1}}");
+    one.ok("PUT /joining", "");
+    String ids = IntStream.range(0, 2500).mapToObj(i -> "order-" + i).collect(joining("\n"));
+    Path file = Files.writeString(folder.resolve("orders.txt"), ids);
+    run("takedown", "walked", "--include-absent", "--file", file).expectSuccess();
+    one.ok("POST /joining/_takedown/early", "");
+    JsonNode first = one.http().get("/walked/_takedowns").json();
+    assertThat(first.path("next").textValue()).isNotNull();
+
+    one.ok("POST /walked,joining/_lineage", "");
+
+    String next =
+        "/walked/_takedowns?after=%s&chain=%s"
+            .formatted(first.get("next").asText(), first.get("chain").asText());
+    assertThat(one.http().get(next).text()).contains("begin the list again");
+    assertThat(run("receipts", "walked").expectSuccess()).contains("early");
   }
 
   private Path backUp(String index, int documents) {

@@ -1,5 +1,7 @@
 package quillstone.system;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
@@ -144,6 +146,10 @@ class StandbyTest {
       var drilled = new JsonCalls(drill.http("n1"));
       restore(drill, backup, "orders").expectSuccess();
       add(drill, "orders", key("takedown")).expectSuccess();
+      // That mark would lead a restore of the drill's backup to the real standby.
+      String cluster = http.get("/_standby").json().at("/standbys/0/link/cluster_uuid").asText();
+      assertThat(drill.http("n1").get("/orders/_backup/origin").json().get("lineage").toString())
+          .doesNotContain(cluster);
       drilled.ok("POST /orders/_takedown/2", "");
       restore(second, backup, "orders", "--list-of=" + real).expectSuccess();
       drilled.ok("POST /orders/_takedown/3", "");
@@ -174,6 +180,64 @@ class StandbyTest {
     assertThat(calls.ok("POST /motions/_takedown/1", "").get("offsite").asBoolean()).isTrue();
     standby("remove", "motions", "site-b").expectSuccess();
     assertThat(statusOf(first)).doesNotContain("motions");
+  }
+
+  @Test
+  void aJoinThatWaitsForTheLinkHoldsUpNothingElseAndNoExportClaimsTooMuch() {
+    List.of("pleas", "appeals").forEach(this::fill);
+    add("pleas").expectSuccess();
+    Path backup = folder.resolve("appeals");
+    here("backup", "appeals", backup, "--part=1/1").expectSuccess();
+    calls.ok("POST /appeals/_takedown/sealed", "");
+    quillstone("standby", "fence", "--dir", second.folder(), "--collection=pleas").expectSuccess();
+
+    assertThat(http.post("/pleas,appeals/_lineage?timeout=2s", "").text())
+        .contains("\"acknowledged\":false");
+
+    assertThat(here("receipts", "pleas").expectSuccess()).contains("\"_id\":\"sealed\"");
+    here("backup", "appeals", backup, "--resume").expectSuccess();
+    assertThat(restore(backup, "appeals").output()).contains("no whole standby");
+    calls.ok("PUT /pleas/_alias/public-pleas", "");
+    calls.ok("DELETE /appeals", "");
+    assertThat(calls.ok("GET /appeals/_takedown/sealed", "").get("found").asBoolean()).isTrue();
+    standby("remove", "pleas", "site-b").expectSuccess();
+  }
+
+  @Test
+  void theParallelPartsOfARestoreShareTheStandbysList() {
+    calls.ok("PUT /writs", "{'settings':{'number_of_shards':3}}");
+    IntStream.range(0, 9).forEach(i -> calls.ok("PUT /writs/_doc/" + i, "{'title':'writ'}"));
+    Path backup = folder.resolve("writs");
+    here("backup", "writs", backup).expectSuccess();
+    add("writs").expectSuccess();
+    calls.ok("POST /writs/_takedown/1", "");
+
+    Stream.of("1/3", "2/3", "3/3")
+        .map(
+            part ->
+                CompletableFuture.supplyAsync(
+                    () -> restore(second, backup, "writs", "--part=" + part),
+                    Thread::startVirtualThread))
+        .toList()
+        .forEach(command -> command.join().expectSuccess());
+
+    assertThat(there("search", "writs", "*").expectSuccess()).contains("8 hits");
+    standby("remove", "writs", "site-b").expectSuccess();
+  }
+
+  @Test
+  void aStandbyWhoseIndexGaveItsNameAwayGoesByItsOwn() {
+    List.of("leases", "unrelated").forEach(this::fill);
+    add("leases").expectSuccess();
+    String held = statusOf(second).replaceFirst("(?s).*(standby-leases-\\w+).*", "$1");
+    calls.ok(
+        "POST /_aliases?lineage=separate",
+        "{'actions':[{'remove_index':{'index':'leases'}},{'add':{'index':'unrelated','alias':'leases'}}]}");
+
+    assertThat(statusOf(first)).contains("site-b of " + held);
+    standby("remove", held, "site-b").expectSuccess();
+
+    assertThat(statusOf(first)).doesNotContain(held);
   }
 
   private void fill(String index) {

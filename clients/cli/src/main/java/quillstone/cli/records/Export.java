@@ -10,12 +10,14 @@ import java.io.OutputStream;
 import java.util.Map;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.cli.client.Connection;
 import quillstone.client.Request;
 import quillstone.client.Response;
 import quillstone.records.backup.Origin;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
+import quillstone.records.signing.ListChain;
 
 /**
  * Reads the pages of a backup or of a list of takedowns, from the cluster and the index that it
@@ -34,6 +36,15 @@ record Export(
     @Nullable Map<String, String> settings,
     @Nullable JsonNode mapping) {
   private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Says that a list was given up, and that another try would begin afresh. */
+  static final class OutdatedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OutdatedException() {
+      super("the lineage gained an index while its list was read: run this again");
+    }
+  }
 
   /** Fails if the cluster exports nothing, as early in a restore. */
   static Export begin(Session session, String endpoint, boolean incomplete)
@@ -77,7 +88,7 @@ record Export(
     String chain = null;
     Origin read = origin;
     for (String after = Page.cursor(Listings.START); after != null; ) {
-      JsonNode page = receipts(after, chain).json();
+      JsonNode page = receipts(after, chain);
       for (JsonNode receipt : page.required("receipts")) {
         list.write((receipt + "\n").getBytes(UTF_8));
         ids.accept(receipt.required("_id").asText());
@@ -86,19 +97,30 @@ record Export(
       chain = page.path("chain").textValue();
       if (after == null && !incomplete) {
         list.write((page.required("seal") + "\n").getBytes(UTF_8));
-        read = read.leavingOut(LeftOutCopies.of(originOfSeal(page.get("seal"))));
+        Origin sealed = originOfSeal(page.get("seal"));
+        // During an upgrade the cluster cannot tell.
+        if (sealed != null && !sealed.lineage().without(origin.lineage().marks()).isEmpty()) {
+          throw new OutdatedException();
+        }
+        read = read.leavingOut(LeftOutCopies.of(sealed));
       }
     }
     return read;
   }
 
-  private Response receipts(String after, @Nullable String chain)
+  private JsonNode receipts(String after, @Nullable String chain)
       throws IOException, InterruptedException {
-    return session.get(
-        "/_takedowns"
+    String target =
+        session.path()
+            + "/_takedowns"
             + pageParameters(after)
             + (incomplete ? "&incomplete=true" : "")
-            + (chain == null ? "" : "&chain=" + Request.escape(chain)));
+            + (chain == null ? "" : "&chain=" + Request.escape(chain));
+    Response response = session.outlast(Request.read(target));
+    if (response.status() == 409 && response.text().contains(ListChain.OUTDATED)) {
+      throw new OutdatedException();
+    }
+    return Connection.expectOk(response);
   }
 
   Response backupPage(String after, KnownVersions known) throws IOException, InterruptedException {

@@ -22,6 +22,7 @@ import quillstone.records.backup.Origin;
  * @param name where it is from, for messages
  * @param verified whether it is signed with a key that the backup or the operator names
  * @param origin null in a list of the first release
+ * @param lineage that of the first site, if it is a standby's
  */
 record ReceiptList(
     String name, Instant asOf, boolean verified, @Nullable Origin origin, LineageIdentity lineage) {
@@ -59,8 +60,14 @@ record ReceiptList(
     }
     LineageIdentity lineage = lineageOf(seal.origin());
     boolean onRecord =
-        lineage.overlaps(backup.identity().plus(LineageIdentity.ofBackup(backup.fingerprint())));
+        lineage.overlaps(backup.relatives().plus(LineageIdentity.ofBackup(backup.fingerprint())));
     requireDescent(file, seal, backup, word.ofSuccessor);
+    if (!onRecord && lineage.overlaps(backup.identity())) {
+      throw new IOException(
+          Terminal.safe(
+              "%s is of %s, which was joined to the backup's %s only after the backup began, and after this list was exported: use a later list"
+                  .formatted(file, seal.collection(), backup.collection())));
+    }
     if (!onRecord
         && !seal.collection().equals(word.relative)
         && !isNamesake(seal, lineage, backup)) {
@@ -89,8 +96,12 @@ record ReceiptList(
       throw new IOException(name + " gave no signed list");
     }
     seal.requireSignedBy(name, publicKey);
-    return new ReceiptList(
-        name, seal.asOf(), true, seal.origin(), lineageOf(seal.origin()).plus(standby.lineage()));
+    return new ReceiptList(name, seal.asOf(), true, seal.origin(), standby.lineage());
+  }
+
+  /** The same, to stand for a list of an earlier time. */
+  ReceiptList datedAt(Instant earlier) {
+    return new ReceiptList(name, earlier, verified, origin, lineage);
   }
 
   private static LineageIdentity lineageOf(@Nullable Origin origin) {

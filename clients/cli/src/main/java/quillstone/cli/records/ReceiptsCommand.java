@@ -37,6 +37,8 @@ import quillstone.records.backup.Origin;
     description =
         "Exports the receipt of every takedown, as NDJSON. The last line says that the list is whole.")
 public final class ReceiptsCommand implements Callable<Integer> {
+  private static final int MAX_TRIES = 5;
+
   private record Written(long count, Origin origin) {}
 
   @Mixin final Connection connection = new Connection();
@@ -59,12 +61,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Written written =
-        switch (out) {
-          case Location.InBucket object -> exportTo(object);
-          case Location.Local file -> exportTo(file.path());
-          case null -> exportTo((Path) null);
-        };
+    Written written = export(MAX_TRIES);
     if (out != null) {
       System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", written.count, out);
     }
@@ -74,6 +71,21 @@ public final class ReceiptsCommand implements Callable<Integer> {
           written.origin, "the list is written, but", LeftOutCopies.EXPORT_AGAIN);
     }
     return 0;
+  }
+
+  private Written export(int tries) throws IOException, InterruptedException {
+    try {
+      return switch (out) {
+        case Location.InBucket object -> exportTo(object);
+        case Location.Local file -> exportTo(file.path());
+        case null -> exportTo((Path) null);
+      };
+    } catch (Export.OutdatedException e) {
+      if (tries == 1) {
+        throw e;
+      }
+      return export(tries - 1);
+    }
   }
 
   private Written exportTo(Location.InBucket place) throws IOException, InterruptedException {

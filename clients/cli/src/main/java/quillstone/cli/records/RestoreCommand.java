@@ -3,6 +3,7 @@ package quillstone.cli.records;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -135,6 +136,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Mixin final Connection connection = new Connection();
 
+  private boolean verified;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (Stream.of(noTakedowns, takedowns != null, standby != null).filter(it -> it).count() != 1) {
@@ -152,38 +155,65 @@ public final class RestoreCommand implements Callable<Integer> {
       var _ = ParallelWork.requireParallel(parallel);
     }
     Backup backup = Backup.open(stores.backupAt(path));
-    try (var earlier = new EarlierTakedowns(backup)) {
-      restore(backup, earlier);
+    for (Instant rival = null; ; resume = true) {
+      try (var earlier = new EarlierTakedowns(backup)) {
+        restore(backup, earlier, readList(backup, earlier, rival));
+        return 0;
+      } catch (RestoreRequests.LaterListException e) {
+        if (standby == null || e.asOf().equals(rival)) {
+          throw e;
+        }
+        rival = e.asOf();
+      }
     }
-    return 0;
+  }
+
+  /**
+   * Each part's command reads the standby at a time of its own. What it reads after a rival did has
+   * all of that one's takedowns, so it can stand for the same list, and the two do not take turns.
+   */
+  private @Nullable ReceiptList readList(
+      Backup backup, EarlierTakedowns earlier, @Nullable Instant rival)
+      throws IOException, InterruptedException {
+    var word = new ReceiptList.Word(ofSuccessor, listOf);
+    if (standby == null) {
+      return takedowns == null
+          ? null
+          : earlier.readList(stores.linesAt(takedowns), word, publicKey);
+    }
+    ReceiptList list =
+        earlier.readList(StandbyList.find(secondSite.at(standby), backup.manifest(), word));
+    return rival == null || rival.isAfter(list.asOf()) ? list : list.datedAt(rival);
   }
 
   /** Creates and writes nothing until every check has passed. */
-  private void restore(Backup backup, EarlierTakedowns earlier)
+  private void restore(Backup backup, EarlierTakedowns earlier, @Nullable ReceiptList list)
       throws IOException, InterruptedException {
     Manifest manifest = backup.manifest();
-    var word = new ReceiptList.Word(ofSuccessor, listOf);
-    ReceiptList list =
-        standby != null
-            ? earlier.readList(StandbyList.find(secondSite.at(standby), manifest, word))
-            : takedowns == null
-                ? null
-                : earlier.readList(stores.linesAt(takedowns), word, publicKey);
     if (!evenIfLeftOut) {
       LeftOutCopies.requireNone(manifest.origin(), path.toString(), IF_LEFT_OUT);
       if (list != null) {
         LeftOutCopies.requireNone(list.origin(), list.name(), IF_LEFT_OUT);
       }
     }
-    var source = new RestoreSource(manifest, list, copyOf, lineage.equals("separate"));
     RestoredMapping mapping =
         otherMapping == null
             ? RestoredMapping.ownOf(backup.folder(), manifest)
             : RestoredMapping.read(otherMapping);
     try (var session = new Session(connection, /* mayBeDeleted= */ connection.namesCollection())) {
+      var source =
+          new RestoreSource(
+              manifest,
+              list,
+              RestoreSource.identityIn(session, manifest, list),
+              copyOf,
+              lineage.equals("separate"));
       RestoreRequests existing = session.indexExists() ? open(session, source, mapping) : null;
       source.requirePlaceIn(session);
-      ParallelWork.forEach(manifest.shards(), ParallelWork.localParallel(), backup::verify);
+      if (!verified) {
+        ParallelWork.forEach(manifest.shards(), ParallelWork.localParallel(), backup::verify);
+        verified = true;
+      }
       earlier.compare(ParallelWork.localParallel());
       Mapping grown =
           mapping.grownBy(backup, existing == null ? mapping.definition() : session.mapping());

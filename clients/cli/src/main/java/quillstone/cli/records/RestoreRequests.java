@@ -2,6 +2,7 @@ package quillstone.cli.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,21 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
       Map<Integer, Integer> nextBundles,
       boolean ofWholeCluster,
       String listParameter) {}
+
+  /** Says that another command has bound the restore to a later list. */
+  static final class LaterListException extends IOException {
+    private static final long serialVersionUID = 1;
+    private final Instant asOf;
+
+    LaterListException(String refusal, Instant asOf) {
+      super(refusal);
+      this.asOf = asOf;
+    }
+
+    Instant asOf() {
+      return asOf;
+    }
+  }
 
   /** Its requests go to the very index that the session began with. */
   static RestoreRequests to(Session session, RestoreSource source)
@@ -90,7 +106,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
             + "&restored_from="
             + Request.escape(String.join(",", backup.clusters()));
     var finished = new HashSet<Integer>();
-    JsonNode answer = session.insist(Request.write("PUT", target, source.descent())).json();
+    JsonNode answer = expectOk(session.outlast(Request.write("PUT", target, source.descent())));
     answer.required("finished").forEach(part -> finished.add(part.asInt()));
     var nextBundles = new HashMap<Integer, Integer>();
     answer
@@ -110,12 +126,30 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
   boolean isRestored() throws IOException, InterruptedException {
     try {
       return beginRestore(true).finished().size() == source.backup().shards();
+    } catch (LaterListException _) {
+      // The command that has that list will find this part written.
+      return false;
     } catch (IOException e) {
-      if (session.get("/_takedowns/origin").json().path("restoring").asBoolean()) {
+      if (origin().path("restoring").asBoolean()) {
         throw e;
       }
       return true;
     }
+  }
+
+  private JsonNode expectOk(Response response) throws IOException, InterruptedException {
+    ReceiptList list = source.list();
+    if (response.status() == 400 && list != null) {
+      long bound = origin().path("list_as_of").asLong();
+      if (bound > list.asOf().toEpochMilli()) {
+        throw new LaterListException(Connection.reason(response), Instant.ofEpochMilli(bound));
+      }
+    }
+    return Connection.expectOk(response);
+  }
+
+  private JsonNode origin() throws IOException, InterruptedException {
+    return session.get("/_takedowns/origin?incomplete=true").json();
   }
 
   /** Asks until every shard has answered. */
@@ -167,7 +201,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
         session.outlast(bundleRequest(session.path(), "&" + sameIndex + parameters, bundle));
     List<Write> writes = bundle.writes();
     if (response.status() != BulkSender.TOO_LARGE || writes.isEmpty()) {
-      return Connection.expectOk(response).path("taken_down").asInt();
+      return expectOk(response).path("taken_down").asInt();
     }
     if (writes.size() == 1) {
       throw new IOException(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.IndexJson;
 import quillstone.cli.client.Connection;
 import quillstone.client.Request;
 import quillstone.client.Response;
@@ -18,24 +19,53 @@ import quillstone.records.backup.Origin;
 /**
  * What is to be restored, and what the operator says of its lineage. The cluster decides which
  * indices it joins.
+ *
+ * @param identity the marks by which it finds them
  */
 record RestoreSource(
-    Manifest backup, @Nullable ReceiptList list, List<String> copyOf, boolean separate) {
+    Manifest backup,
+    @Nullable ReceiptList list,
+    LineageIdentity identity,
+    List<String> copyOf,
+    boolean separate) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** With the longest ids, all escaped, a request stays under a proxy's usual limit of 1 MB. */
   private static final int IDS_PER_CHECK = 250;
 
-  /** The body of a request that binds an index. The list knows of joins since the backup. */
+  /**
+   * The list knows of joins since the backup. The mark of a standby's own index counts only in the
+   * cluster that holds it, and only for a restore that reads it. Otherwise it would pass into a
+   * drill, and lead that drill's backups back to the real standby.
+   */
+  static LineageIdentity identityIn(Session session, Manifest backup, @Nullable ReceiptList list)
+      throws IOException, InterruptedException {
+    // A release that has no such route holds no standby.
+    Response answer = session.outlast(Request.read(StandbyCommand.STATUS));
+    JsonNode site = answer.ok() ? answer.json() : JSON.createObjectNode();
+    String cluster = site.path("cluster_uuid").asText();
+    // Of an index that was joined during the backup, only a list can have all the takedowns.
+    LineageIdentity identity = backup.identity().asLacking().plus(backup.relatives());
+    identity = list == null ? identity : identity.plus(list.lineage());
+    for (JsonNode held : site.path("held")) {
+      int index = IndexJson.idIn(held.path("index_uuid").asText());
+      identity = identity.without(LineageIdentity.ofIndex(cluster, index).marks());
+    }
+    Origin read = list == null ? null : list.origin();
+    return read != null && read.cluster().equals(cluster)
+        ? identity.plus(read.lineage())
+        : identity;
+  }
+
+  /** The body of a request that binds an index. */
   byte[] descent() throws IOException {
     return JSON.writeValueAsBytes(describe());
   }
 
   private ObjectNode describe() {
-    LineageIdentity identity =
-        list == null ? backup.identity() : backup.identity().plus(list.lineage());
     ObjectNode body = JSON.createObjectNode().put("collection", backup.collection());
     identity.marks().forEach(body.putArray("lineage")::add);
+    identity.lacking().forEach(mark -> body.withArrayProperty("lacking").add(mark));
     Origin origin = backup.origin();
     if (origin != null && backup.index() != null) {
       body.put("cluster_uuid", origin.cluster()).put("index_uuid", backup.index());

@@ -26,7 +26,7 @@ record StandbyList(Connection site, JsonNode held) {
       throws IOException, InterruptedException {
     List<JsonNode> fitting =
         heldAt(site).stream()
-            .filter(each -> lineageOf(each).overlaps(backup.identity()))
+            .filter(each -> lineageOf(each).overlaps(backup.relatives()))
             .filter(each -> word.relative() == null || nameOf(each).equals(word.relative()))
             .filter(each -> each.path("whole").asBoolean())
             .toList();
@@ -85,7 +85,10 @@ record StandbyList(Connection site, JsonNode held) {
     if (ofBackup == null || ofBackup.cluster().equals(cluster)) {
       return;
     }
-    if (ofBackup.restoredFrom().contains(cluster) || !ofSuccessor) {
+    // After failing back, a cluster is both the predecessor and the successor.
+    boolean ofPredecessor =
+        ofBackup.restoredFrom().contains(cluster) && !lineage().hasBeenIn(ofBackup.cluster());
+    if (ofPredecessor || !ofSuccessor) {
       throw new IOException(
           Terminal.safe(
               "%s is the standby of cluster %s, and knows of no takedown made in the backup's cluster %s since the two parted.%s"
@@ -93,7 +96,7 @@ record StandbyList(Connection site, JsonNode held) {
                       name(),
                       cluster,
                       ofBackup.cluster(),
-                      ofBackup.restoredFrom().contains(cluster)
+                      ofPredecessor
                           ? ""
                           : " If it took that cluster's place, add --list-of-successor")));
     }

@@ -137,7 +137,7 @@ class SignedListTest {
 
   @Test
   void aChainGoesOnOnlyFromItsOwnPlaceAndUnchanged() {
-    ListChain chain = ListChain.begin(BACKED_UP).plus(List.of(RECEIPT.toJson()));
+    ListChain chain = ListChain.begin(BACKED_UP, "ab").plus(List.of(RECEIPT.toJson()));
     String token = chain.token("0/1:", KEY);
     assertThat(ListChain.resume(token, "0/1:", KEY)).isEqualTo(chain);
     assertThat(ListChain.resume(token, "0/2:", KEY)).isNull();
@@ -147,7 +147,7 @@ class SignedListTest {
 
   @Test
   void aCopyThatWasLeftOutOfAnEarlierPageIsInTheSignedLine() {
-    String token = ListChain.begin(BACKED_UP).leavingOut(List.of("n_1")).token("0/1:", KEY);
+    String token = ListChain.begin(BACKED_UP, "ab").leavingOut(List.of("n_1")).token("0/1:", KEY);
     String signed =
         requireNonNull(ListChain.resume(token, "0/1:", KEY)).seal("archive", CLUSTER, KEY) + "\n";
 
@@ -160,7 +160,9 @@ class SignedListTest {
     List<JsonNode> receipts =
         List.of(RECEIPT.toJson().put("_id", "filing-1"), RECEIPT.toJson().put("_id", "filing-2"));
     JsonNode seal =
-        ListChain.begin(BACKED_UP.plusSeconds(3600)).plus(receipts).seal("archive", origin, key);
+        ListChain.begin(BACKED_UP.plusSeconds(3600), "")
+            .plus(receipts)
+            .seal("archive", origin, key);
     return receipts.getFirst() + "\n" + receipts.getLast() + "\n" + seal + "\n";
   }
 

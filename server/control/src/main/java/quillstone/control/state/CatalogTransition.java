@@ -100,7 +100,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
     templates = new TreeMap<>(catalog.templates());
     restores = new TreeMap<>(before.laterRestores());
     copies = new CopyRecordDraft(catalog.copies());
-    offsite = new OffsiteDraft(catalog);
+    offsite = new OffsiteDraft(catalog, before.featureVersion());
     joins = new ArrayList<>(catalog.joins());
     standings = new TreeMap<>(catalog.standings());
     shards = before.shards();
@@ -399,7 +399,10 @@ final class CatalogTransition implements OffsiteDraft.Views {
     }
     int joined = lineages.first();
     offsite.join(
-        lineages, joined, lineages.stream().flatMap(it -> membersOf(it).stream()).toList());
+        lineages,
+        joined,
+        lineages.stream().flatMap(it -> membersOf(it).stream()).toList(),
+        nextView());
     entries.replaceAll(
         (_, each) -> lineages.contains(each.lineage()) ? each.at(joined, each.revision()) : each);
     formerNames.replaceAll((_, lineage) -> lineages.contains(lineage) ? joined : lineage);

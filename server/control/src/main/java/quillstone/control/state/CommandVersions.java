@@ -63,7 +63,10 @@ public final class CommandVersions {
       case CollectionCommand.StageTakedowns _ -> FeatureVersion.LATE_JOIN;
       case CollectionCommand.AnnounceCopy _, CollectionCommand.WithdrawCopy _ ->
           FeatureVersion.EARLY_COPIES;
-      case CollectionCommand.OnOffsite _ -> FeatureVersion.OFFSITE;
+      case CollectionCommand.OnOffsite on ->
+          on.command() instanceof OffsiteCommand.Supplied
+              ? FeatureVersion.COVERAGE
+              : FeatureVersion.OFFSITE;
       case CollectionCommand.RemapAll _ -> FeatureVersion.JOINT_REMAPS;
     };
   }

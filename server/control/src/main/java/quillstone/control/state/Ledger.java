@@ -281,7 +281,7 @@ public record Ledger(
           id, new BackupStanding(place.begin().backup(), 0, false, List.of(), List.of()));
     }
     bound = bound.with(bound.catalog().withStandings(standings));
-    bound = bound.with(LineageIdentities.in(bound).adding(target.lineage(), placement.gained()));
+    bound = bound.with(LineageIdentities.in(bound).binding(target, placement.gained(), placed));
     bound = bound.with(LineageIdentities.in(bound).inheritingNames());
     if (placement.lineages().size() == 1) {
       return new Applied(bound.withoutJoinsOf(id, era), DONE);

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import quillstone.model.cluster.ClusterIds;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.EndedLineage;
@@ -77,6 +78,25 @@ public record LineageIdentities(
         ? own
         : own.plus(LineageIdentity.ofBackup(restore.backup()))
             .plus(LineageIdentity.ofSomeIndexOf(restore.ancestors()));
+  }
+
+  /**
+   * The catalog in which a collection's lineage has the marks of the backup that it is bound to.
+   * They are lacking until the restore's takedowns are in place, even if it never gets that far.
+   */
+  CollectionCatalog binding(CollectionEntry target, LineageIdentity marks, Restore restore) {
+    // The command of f9b1651 names no index, and never says that its takedowns are in place.
+    if (featureVersion < FeatureVersion.COVERAGE
+        || (restore.listMillis() == 0 && !marks.namesAnIndex())) {
+      return adding(target.lineage(), marks);
+    }
+    if (!restore.takedownsInPlace()) {
+      return adding(target.lineage(), marks.asLacking());
+    }
+    CollectionCatalog after = adding(target.lineage(), marks);
+    return marks.covered().without(of(target.lineage()).covered().marks()).isEmpty()
+        ? after
+        : after.with(after.offsite().withUncopied(target));
   }
 
   /** The catalog in which the lineage has these marks too, and those of any that ended with one. */

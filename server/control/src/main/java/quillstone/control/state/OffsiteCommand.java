@@ -1,5 +1,6 @@
 package quillstone.control.state;
 
+import java.util.List;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
 import quillstone.model.wire.Tag;
@@ -8,7 +9,7 @@ import quillstone.model.wire.Tag;
 public sealed interface OffsiteCommand {
   /**
    * Gives a member's lineage a standby, or changes the one that has this link's index. A new or
-   * required one is then given all earlier takedowns, by a settlement.
+   * required one is then given all earlier takedowns, once its lineage has settled.
    */
   @Tag(1)
   record SetStandby(int member, String name, Standby.Link link, boolean required)
@@ -37,4 +38,8 @@ public sealed interface OffsiteCommand {
   /** Says that a backup of the index is whole. The latest of a lineage stands. */
   @Tag(7)
   record NoteBackup(int index, long beganMillis) implements OffsiteCommand {}
+
+  /** Says that the standby of this {@link Standby#view} has these members' earlier takedowns. */
+  @Tag(8)
+  record Supplied(long view, List<Integer> members) implements OffsiteCommand {}
 }

@@ -1,6 +1,7 @@
 package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,8 @@ import quillstone.control.state.OffsiteCommand.Hold;
 import quillstone.control.state.OffsiteCommand.NoteBackup;
 import quillstone.control.state.OffsiteCommand.Release;
 import quillstone.control.state.OffsiteCommand.SetStandby;
+import quillstone.control.state.OffsiteCommand.Supplied;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -43,8 +46,12 @@ final class OffsiteDraft {
   private final List<HeldStandby> held;
   private final TreeMap<Integer, Long> backups;
 
-  OffsiteDraft(CollectionCatalog before) {
+  /** Whether a settlement gives the standbys their takedowns, as it does during an upgrade. */
+  private final boolean settlesOffsite;
+
+  OffsiteDraft(CollectionCatalog before, int featureVersion) {
     this.before = before;
+    settlesOffsite = featureVersion < FeatureVersion.COVERAGE;
     standbys = new ArrayList<>(before.offsite().standbys());
     held = new ArrayList<>(before.offsite().held());
     backups = new TreeMap<>(before.offsite().backups());
@@ -60,7 +67,7 @@ final class OffsiteDraft {
       case Cover cover -> objectionToUseOf(catalog.offsite().heldIn(cover.index()));
       case Fence(int index) ->
           catalog.offsite().heldIn(index) == null ? objectionToUseOf(null) : null;
-      case DropStandby _, Release _ -> null;
+      case DropStandby _, Release _, Supplied _ -> null;
     };
   }
 
@@ -110,6 +117,7 @@ final class OffsiteDraft {
         Standby dropped = remove(link);
         yield dropped == null ? ShardSet.EMPTY : views.beginView(dropped.lineage(), false);
       }
+      case Supplied(long view, List<Integer> members) -> supply(view, members);
       case Hold(int index, String cluster, String collection) -> {
         if (before.offsite().heldIn(index) == null) {
           held.add(new HeldStandby(index, cluster, collection, LineageIdentity.NONE, false));
@@ -142,25 +150,52 @@ final class OffsiteDraft {
   private ShardSet set(SetStandby set, Views views) {
     int lineage = entry(set.member()).lineage();
     Standby earlier = remove(set.link().id());
+    List<Integer> known = earlier == null ? List.of() : earlier.uncopied();
+    List<Integer> all = NameHomes.idsOf(before.membersOf(lineage));
     List<Integer> uncopied =
-        earlier == null || set.required()
-            ? NameHomes.idsOf(before.membersOf(lineage))
-            : earlier.uncopied();
+        earlier != null && !set.required()
+            ? known
+            : settlesOffsite
+                ? all
+                : Stream.concat(known.stream(), all.stream()).distinct().toList();
+    // Those that were to be given only if they brought something are now to be given anyway.
+    Map<Integer, Long> joined = new TreeMap<>(earlier == null ? Map.of() : earlier.joined());
+    if (set.required()) {
+      joined.replaceAll((_, _) -> Long.MAX_VALUE);
+    }
     standbys.add(
-        new Standby(set.name(), lineage, set.link(), set.required(), views.nextView(), uncopied));
+        new Standby(
+            set.name(),
+            lineage,
+            set.link(),
+            set.required(),
+            views.nextView(),
+            uncopied,
+            Collections.unmodifiableMap(joined)));
     return views.beginView(lineage, !uncopied.isEmpty());
   }
 
+  private ShardSet supply(long view, List<Integer> members) {
+    standbys.replaceAll(each -> each.view() == view ? each.supplied(members) : each);
+    return ShardSet.unionOf(
+        standbys.stream()
+            .filter(each -> each.view() == view)
+            .flatMap(each -> before.membersOf(each.lineage()).stream())
+            .toList(),
+        CollectionEntry::shards);
+  }
+
   /** Call it while the members still have their own lineages. */
-  void join(Set<Integer> lineages, int joined, List<CollectionEntry> members) {
+  void join(Set<Integer> lineages, int joined, List<CollectionEntry> members, long view) {
     standbys.replaceAll(
         standby -> {
-          Stream<Integer> strangers =
-              members.stream()
-                  .filter(each -> each.lineage() != standby.lineage())
-                  .map(CollectionEntry::id);
+          List<Integer> strangers =
+              NameHomes.idsOf(
+                  members.stream().filter(each -> each.lineage() != standby.lineage()).toList());
+          Map<Integer, Long> views =
+              settlesOffsite ? Map.of() : strangers.stream().collect(toMap(id -> id, _ -> view));
           return lineages.contains(standby.lineage())
-              ? standby.in(joined, Stream.concat(standby.uncopied().stream(), strangers).toList())
+              ? standby.in(joined, strangers, views)
               : standby;
         });
     for (int lineage : lineages) {
@@ -172,7 +207,10 @@ final class OffsiteDraft {
   }
 
   void settle(int lineage) {
-    standbys.replaceAll(each -> each.lineage() == lineage ? each.in(lineage, List.of()) : each);
+    if (settlesOffsite) {
+      standbys.replaceAll(
+          each -> each.lineage() == lineage ? each.supplied(each.uncopied()) : each);
+    }
   }
 
   boolean hasStandby(int lineage) {

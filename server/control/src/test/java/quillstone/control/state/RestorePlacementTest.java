@@ -309,6 +309,22 @@ class RestorePlacementTest {
   }
 
   /** Leaves the catalog as an earlier release would have. */
+  @Test
+  void aBackupsMarksAreNotCoveredUntilItsTakedownsAreInPlaceEvenIfItsIndexIsDeleted() {
+    var descent = new BackupDescent(THEIR_DOCKETS, "dockets", "archive", false);
+    assertThat(restore("dead", descent)).isEmpty();
+    assertThat(identityOf("archive").overlaps(THEIR_DOCKETS)).isTrue();
+    assertThat(identityOf("archive").covered().overlaps(THEIR_DOCKETS)).isFalse();
+    delete("dead", true);
+    assertThat(identityOf("archive").covered().overlaps(THEIR_DOCKETS)).isFalse();
+
+    assertThat(restore("whole", descent)).isEmpty();
+    var inPlace = new Command.BeginRestore("b1", 1, List.of(), 0, true, named("whole").id());
+    assertThat(apply(new Command.PlaceRestore(inPlace, descent, List.of()))).isEmpty();
+
+    assertThat(identityOf("archive").covered().overlaps(THEIR_DOCKETS)).isTrue();
+  }
+
   private void forgetIdentities() {
     ledger =
         ledger.with(

@@ -72,6 +72,9 @@ public final class FeatureVersion {
   /** From here on a node is not sent the mappings and aliases that it has. */
   public static final int OMISSIONS = 8;
 
+  /** From here on a lineage settles without its standbys, and knows whose takedowns it lacks. */
+  public static final int COVERAGE = 9;
+
   private FeatureVersion() {}
 
   /**

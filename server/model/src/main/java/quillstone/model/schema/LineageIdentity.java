@@ -2,12 +2,15 @@ package quillstone.model.schema;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import quillstone.model.wire.Added;
 
 /**
  * Tells a lineage from every other, in any cluster and under any name. Two that share an exact mark
@@ -23,8 +26,9 @@ import java.util.stream.Stream;
  * </ul>
  *
  * @param marks the oldest first
+ * @param lacking those of them that a restore has brought, which has not written their takedowns
  */
-public record LineageIdentity(List<String> marks) {
+public record LineageIdentity(List<String> marks, @Added(1) List<String> lacking) {
   /** Stands for the cluster of a backup that names none. */
   public static final String UNKNOWN_CLUSTER = "unknown";
 
@@ -40,6 +44,10 @@ public record LineageIdentity(List<String> marks) {
     if (marks.size() > MAX_MARKS || !marks.stream().allMatch(MARK.asMatchPredicate())) {
       throw new IllegalArgumentException("[lineage] is not what a cluster gives as its own");
     }
+  }
+
+  public LineageIdentity(List<String> marks) {
+    this(marks, List.of());
   }
 
   public static LineageIdentity ofIndex(String cluster, int index) {
@@ -73,13 +81,41 @@ public record LineageIdentity(List<String> marks) {
     List<String> both = Stream.concat(marks.stream(), other.marks.stream()).distinct().toList();
     Set<String> settled = exactClusters(both);
     List<String> all = both.stream().filter(mark -> !settled.contains(mark)).toList();
-    return new LineageIdentity(
+    List<String> kept =
         all.size() <= MAX_MARKS
             ? all
             : Stream.concat(
                     all.stream().limit(MAX_MARKS / 2),
                     all.stream().skip(all.size() - MAX_MARKS / 2))
-                .toList());
+                .toList();
+    if (lacking.isEmpty() && other.lacking.isEmpty()) {
+      return new LineageIdentity(kept);
+    }
+    var covered = new HashSet<>(covered().marks);
+    covered.addAll(other.covered().marks);
+    return new LineageIdentity(
+        kept, kept.stream().filter(mark -> !covered.contains(mark)).toList());
+  }
+
+  /** Those whose takedowns the lineage has. No backup, list or standby may name any other. */
+  public LineageIdentity covered() {
+    return without(lacking);
+  }
+
+  /** The same marks, for a lineage that has yet to get their takedowns. */
+  public LineageIdentity asLacking() {
+    return new LineageIdentity(marks, marks);
+  }
+
+  public LineageIdentity without(Collection<String> unwanted) {
+    Predicate<String> wanted = Predicate.not(Set.copyOf(unwanted)::contains);
+    return new LineageIdentity(
+        marks.stream().filter(wanted).toList(), lacking.stream().filter(wanted).toList());
+  }
+
+  /** The marks that both have. */
+  public LineageIdentity sharedWith(LineageIdentity other) {
+    return without(without(other.marks).marks);
   }
 
   /** Those by which it is known to hold the same documents as another. */

@@ -22,6 +22,25 @@ public record Offsite(List<Standby> standbys, List<HeldStandby> held, Map<Intege
         : standbys.stream().filter(each -> each.lineage() == lineage).toList();
   }
 
+  /** Whether a join has brought this member, whose takedowns a standby may lack. */
+  public boolean awaits(int member) {
+    return standbys.stream().anyMatch(each -> each.joined().containsKey(member));
+  }
+
+  /** The same where the lineage's standbys are to be given this member's takedowns too. */
+  public Offsite withUncopied(CollectionEntry member) {
+    return new Offsite(
+        standbys.stream()
+            .map(
+                each ->
+                    each.lineage() == member.lineage()
+                        ? each.in(each.lineage(), List.of(member.id()), Map.of())
+                        : each)
+            .toList(),
+        held,
+        backups);
+  }
+
   public @Nullable HeldStandby heldIn(int index) {
     return held.stream().filter(each -> each.index() == index).findFirst().orElse(null);
   }

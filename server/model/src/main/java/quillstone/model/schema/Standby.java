@@ -1,6 +1,11 @@
 package quillstone.model.schema;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import quillstone.model.wire.Added;
 
 /**
  * A member of a lineage that is in another cluster, and has only its takedowns. See
@@ -11,10 +16,18 @@ import java.util.List;
  *
  * @param required whether a takedown is acknowledged only once the standby has it
  * @param view that in which the operator last set it, which no other standby has
- * @param uncopied the ids of the members whose earlier takedowns a settlement has yet to give it
+ * @param uncopied the ids of the members, which may have gone since, whose earlier takedowns it has
+ *     yet to be given
+ * @param joined for those of them that a join has brought, the view of that join
  */
 public record Standby(
-    String name, int lineage, Link link, boolean required, long view, List<Integer> uncopied) {
+    String name,
+    int lineage,
+    Link link,
+    boolean required,
+    long view,
+    List<Integer> uncopied,
+    @Added(1) Map<Integer, Long> joined) {
   /**
    * The way to the other cluster's index.
    *
@@ -44,7 +57,31 @@ public record Standby(
     }
   }
 
-  public Standby in(int otherLineage, List<Integer> nowUncopied) {
-    return new Standby(name, otherLineage, link, required, view, nowUncopied);
+  /** The same in another lineage, which has these further members. */
+  public Standby in(int otherLineage, List<Integer> strangers, Map<Integer, Long> views) {
+    var all = new TreeMap<>(joined);
+    all.putAll(views);
+    return new Standby(
+        name,
+        otherLineage,
+        link,
+        required,
+        view,
+        Stream.concat(uncopied.stream(), strangers.stream()).toList(),
+        Collections.unmodifiableMap(all));
+  }
+
+  /** The same once it has the takedowns of these members. */
+  public Standby supplied(List<Integer> members) {
+    var rest = new TreeMap<>(joined);
+    members.forEach(rest::remove);
+    return new Standby(
+        name,
+        lineage,
+        link,
+        required,
+        view,
+        uncopied.stream().filter(id -> !members.contains(id)).toList(),
+        Collections.unmodifiableMap(rest));
   }
 }

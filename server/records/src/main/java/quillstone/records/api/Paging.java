@@ -17,12 +17,15 @@ import quillstone.control.state.BackupLag;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.Restoration;
+import quillstone.control.state.Restore;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
+import quillstone.model.cluster.ClusterIds;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.records.backup.Origin;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;
@@ -94,9 +97,20 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
     origin.put("index_uuid", IndexJson.uuidOf(collection));
     if (state.restorationOf(collection.id()).running()) {
       origin.put("restoring", true);
+      Restore restore = state.restorationOf(collection.id()).restore();
+      origin.put("list_as_of", restore == null ? 0 : restore.listMillis());
+    }
+    CollectionEntry now = Objects.requireNonNull(state.catalog().ownerOf(collection.id()));
+    if (export.equals(Export.INCOMPLETE_LIST)) {
+      // It tells which lists fit the index, and claims no takedown.
+      List<String> marks = LineageIdentities.in(state).of(now.lineage()).marks();
+      origin.set("lineage", JSON.valueToTree(marks));
     }
     if (export.equals(Export.BACKUP)) {
-      CollectionEntry now = Objects.requireNonNull(state.catalog().ownerOf(collection.id()));
+      if (state.catalog().unsettled().contains(now.lineage())) {
+        String cluster = ClusterIds.textOf(state.cluster());
+        origin.set("sharing", JSON.valueToTree(LineageIdentity.ofIndex(cluster, now.id()).marks()));
+      }
       var lag = new BackupLag(LineageIdentities.in(state));
       origin.put("lagging", lag.lags(now));
       lag.namesOf(now).forEach(origin.putArray("names")::add);

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import quillstone.api.document.Receipt;
@@ -18,13 +19,16 @@ import quillstone.api.index.Indices;
 import quillstone.api.index.TreeResponse;
 import quillstone.api.input.Names;
 import quillstone.control.ControlClient;
+import quillstone.control.state.ClusterState;
 import quillstone.http.Access;
+import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
@@ -33,6 +37,8 @@ import quillstone.records.signing.SignedJson;
 
 /** One takedown's receipt, and the list of all. */
 public final class ReceiptApi {
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Indices indices;
   private final CollectionService collections;
   private final Listings listings;
@@ -83,6 +89,26 @@ public final class ReceiptApi {
                     names.withTakedownsOf(request.parameters().text("index"), request.caller())));
   }
 
+  private static boolean isSettled(ClusterState state, Index index) {
+    CollectionEntry now = state.catalog().ownerOf(index.entry().id());
+    return now != null && !state.catalog().unsettled().contains(now.lineage());
+  }
+
+  /** Until its lineage has settled, an index may lack the takedowns of another member. */
+  private CompletableFuture<Response> againOnceSettled(Index index, long nanos) {
+    return collections
+        .awaitSettledHere(index.entry().id(), Math.min(nanos, SETTLING_NANOS))
+        .thenApply(
+            settled -> {
+              throw settled
+                  ? Indices.changed()
+                  : new ApiException(
+                      503,
+                      "unavailable_shards_exception",
+                      "the indices of this lineage are still taking in each other's takedowns. `quillstone receipts --incomplete` exports those of one unsigned");
+            });
+  }
+
   private CompletableFuture<Response> publicKey() {
     String key = ReceiptSigner.keyIn(controllers.state()).publicText();
     return CompletableFuture.completedFuture(Response.text(SignedJson.pemOf(key)));
@@ -112,6 +138,9 @@ public final class ReceiptApi {
     ReceiptSigner signer = signer(index);
     long nanos = Timeouts.remainingNanos(request, 1);
     long dueNanos = request.clock().nanos() + nanos;
+    boolean mayLackIt =
+        collections.catalog().formerNames().containsKey(request.parameters().required("index"))
+            && !isSettled(signer.state(), index);
     return index
         .documents()
         .getWithoutSources(List.of(id), nanos)
@@ -135,6 +164,9 @@ public final class ReceiptApi {
                 throw WriteResult.errorOf(outcomes.getFirst());
               }
               boolean found = change.version().takenDown();
+              if (!found && mayLackIt) {
+                return againOnceSettled(index, dueNanos - request.clock().nanos());
+              }
               body.put("found", found);
               return found
                   ? collections
@@ -195,6 +227,11 @@ public final class ReceiptApi {
         export(request).equals(Paging.Export.LIST)
             ? signer.chainAt(after, request.parameters().text("chain"))
             : null;
+    if (export(request).equals(Paging.Export.LIST)
+        && after.equals(Listings.START)
+        && !isSettled(signer.state(), index)) {
+      return againOnceSettled(index, SETTLING_NANOS);
+    }
     return paging
         .page(export(request), after, paging.shardCount())
         .thenCompose(page -> finish(export(request), index, page))

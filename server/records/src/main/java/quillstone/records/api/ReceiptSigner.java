@@ -1,11 +1,17 @@
 package quillstone.records.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.SigningKey;
 import quillstone.http.ApiException;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.records.backup.Origin;
@@ -44,14 +50,26 @@ record ReceiptSigner(ClusterState state, CollectionEntry collection) {
   @Nullable ListChain chainAt(Key after, @Nullable String token) {
     if (token == null) {
       return after.equals(Listings.START) && state.signingKey() != null
-          ? ListChain.begin(Instant.now())
+          ? ListChain.begin(
+              Instant.now(), state.featureVersion() < FeatureVersion.COVERAGE ? "" : lineage())
           : null;
     }
     ListChain chain = ListChain.resume(token, placeOf(after), keyIn(state));
     if (chain == null) {
       throw ApiException.badRequest("[chain] must be that of the page whose [next] is [after]");
     }
+    if (!chain.lineage().isEmpty() && !chain.lineage().equals(lineage())) {
+      throw new ApiException(
+          409,
+          ListChain.OUTDATED,
+          "the lineage has gained an index since the first page, which may lack its takedowns: begin the list again");
+    }
     return chain;
+  }
+
+  private String lineage() {
+    List<String> marks = Origin.ofExport(state, collection).lineage().marks();
+    return UUID.nameUUIDFromBytes(new TreeSet<>(marks).toString().getBytes(UTF_8)).toString();
   }
 
   void signPage(ObjectNode page, ListChain before, @Nullable Key next) {

@@ -31,6 +31,7 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Key;
@@ -39,7 +40,10 @@ import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.BackupStanding;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.LineageIdentity;
+import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
@@ -162,7 +166,7 @@ public final class RestoreApi {
   }
 
   /** With no body, the index stays where it was created, and joins only copies of that backup. */
-  private static BackupDescent descentIn(Request request, String target) {
+  private BackupDescent descentIn(Request request, String target) {
     Parameters url = request.parameters();
     if (request.body().length == 0) {
       LineageIdentity known =
@@ -173,12 +177,12 @@ public final class RestoreApi {
     return descentIn(Options.parse("restore", request.body()), target);
   }
 
-  private static BackupDescent descentIn(Options body, String target) {
+  private BackupDescent descentIn(Options body, String target) {
     BackupDescent descent;
     try {
       descent =
           new BackupDescent(
-              new LineageIdentity(body.texts("lineage")),
+              identityIn(body),
               body.text("collection", target),
               body.texts("copy_of"),
               body.flag("separate", false),
@@ -188,6 +192,14 @@ public final class RestoreApi {
     }
     body.finish();
     return descent;
+  }
+
+  private LineageIdentity identityIn(Options body) {
+    var all = new LineageIdentity(body.texts("lineage"));
+    LineageIdentity covered = all.without(body.texts("lacking"));
+    return controllers.state().featureVersion() < FeatureVersion.COVERAGE
+        ? covered
+        : all.asLacking().plus(covered);
   }
 
   private static @Nullable BackupStanding standingIn(Options body) {
@@ -282,10 +294,46 @@ public final class RestoreApi {
             request.body(),
             put -> puts.checkRestored(put, sameMapping),
             url.flag("verified", false));
-    return CompletableFuture.completedFuture(bundle)
+    return (sameMapping ? keepLate(index.entry(), bundle) : CompletableFuture.allOf())
         .thenCompose(_ -> write(request, index, bundle))
         .thenApply(RestoreApi::respond)
         .exceptionally(ControlFailures::explain);
+  }
+
+  /**
+   * A backup has its index's last mapping, and may have earlier documents. One that does not fit
+   * the fields that came since is indexed without them, and so they are late again.
+   */
+  private CompletableFuture<Void> keepLate(CollectionEntry index, Bundle bundle) {
+    Mapping known = index.spec().mapping();
+    int fewest =
+        bundle.writes().stream()
+            .filter(write -> write.action() == Action.PUT && write.fields() >= 0)
+            .mapToInt(Write::fields)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    int count = LateFields.of(known).countBefore(known);
+    if (fewest >= count) {
+      return CompletableFuture.allOf();
+    }
+    List<String> missed = known.added().subList(fewest, known.added().size());
+    return binding
+        .admin()
+        .remap(index.id(), mapping -> withLate(missed, mapping), SETTLING_NANOS)
+        .thenRun(
+            () -> {
+              throw Indices.changed();
+            });
+  }
+
+  private static Mapping withLate(List<String> fields, Mapping mapping) {
+    LateFields late = LateFields.of(mapping);
+    List<String> names =
+        mapping.added().stream()
+            .filter(name -> fields.contains(name) || late.names().contains(name))
+            .toList();
+    return new LateFields(names, late.onceUnmapped(), late.inherited(), late.checked())
+        .storedIn(mapping);
   }
 
   private CompletableFuture<List<Outcome>> write(Request request, Index index, Bundle bundle) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
@@ -166,7 +167,7 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
             settled -> {
               if (!settled) {
                 throw unavailable(
-                    "[%s] is still taking in the takedowns of its lineage"
+                    "[%s] is still taking in the takedowns of its lineage, or a standby of that has yet to get them"
                         .formatted(target.name()));
               }
             });
@@ -175,9 +176,23 @@ public record RestoreBinding(ControlClient controllers, CollectionService admin,
   private CompletableFuture<Boolean> settle(int id, CollectionAdmin.Terms terms) {
     CollectionCatalog catalog = controllers.state().catalog();
     CollectionEntry now = catalog.ownerOf(id);
-    return now != null && !catalog.unsettled().contains(now.lineage())
+    if (now == null || catalog.unsettled().contains(now.lineage())) {
+      return admin
+          .join(List.of(id), terms)
+          .thenCompose(settled -> settled ? awaitStandbys(id, terms) : completedFuture(false));
+    }
+    return awaitStandbys(id, terms);
+  }
+
+  /** The stage that has brought them takedowns may have gone by now. */
+  private CompletableFuture<Boolean> awaitStandbys(int id, CollectionAdmin.Terms terms) {
+    List<Integer> awaited =
+        controllers.state().catalog().standbysOf(id).stream()
+            .flatMap(standby -> standby.joined().keySet().stream())
+            .toList();
+    return awaited.isEmpty()
         ? completedFuture(true)
-        : admin.join(List.of(id), terms);
+        : admin.awaitSettled(Stream.concat(Stream.of(id), awaited.stream()).toList(), terms);
   }
 
   private static void requireNothingToJoin(ClusterState state, String target) {

@@ -36,6 +36,7 @@ import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.StandbyLinks;
+import quillstone.records.lineage.StandbyWatch;
 
 /** Adds and removes a lineage's standbys, and shows them beside those that this cluster holds. */
 public record StandbyApi(
@@ -51,7 +52,13 @@ public record StandbyApi(
             "GET",
             "/_standby",
             Access.TAKEDOWN,
-            request -> indices.withLatest(_ -> describe(request, controllers.state()))));
+            request ->
+                indices.withLatest(
+                    names -> {
+                      // A node that is cut off may have missed a removal.
+                      names.requireConfirmed();
+                      return describe(request, controllers.state());
+                    })));
   }
 
   /** A deleted index keeps its standbys, as it does its takedowns. */
@@ -61,13 +68,21 @@ public record StandbyApi(
             request,
             names ->
                 change
-                    .apply(
-                        request,
-                        names
-                            .withTakedownsOf(request.parameters().text("index"), request.caller())
-                            .entry())
+                    .apply(request, memberOf(request, names))
                     .thenApply(_ -> Response.acknowledged())
                     .exceptionally(ControlFailures::explain));
+  }
+
+  /** A standby whose lineage has no name left goes by that of its index at the second site. */
+  private static CollectionEntry memberOf(Request request, IndexNames names) {
+    String name = request.parameters().required("index");
+    CollectionCatalog catalog = names.catalog();
+    return catalog.offsite().standbys().stream()
+        .filter(each -> each.link().index().equals(name) && request.caller().indices().isEmpty())
+        .filter(each -> StandbyWatch.namesOf(each, catalog).isEmpty())
+        .map(each -> catalog.membersOf(each.lineage()).getLast())
+        .findFirst()
+        .orElseGet(() -> names.withTakedownsOf(name, request.caller()).entry());
   }
 
   private CompletableFuture<?> set(Request request, CollectionEntry member) {
@@ -198,23 +213,9 @@ public record StandbyApi(
 
   private static ObjectNode describe(Standby standby, CollectionCatalog catalog, ObjectNode json) {
     json.put("name", standby.name()).put("takedowns", standby.required() ? "required" : "async");
-    ArrayNode names = json.putArray("names");
-    catalog
-        .byName()
-        .forEach(
-            (name, holders) -> {
-              if (holders.stream().allMatch(each -> each.lineage() == standby.lineage())) {
-                names.add(name);
-              }
-            });
-    catalog
-        .formerNames()
-        .forEach(
-            (name, lineage) -> {
-              if (lineage == standby.lineage()) {
-                names.add(name);
-              }
-            });
+    List<String> names = StandbyWatch.namesOf(standby, catalog);
+    (names.isEmpty() ? List.of(standby.link().index()) : names)
+        .forEach(json.putArray("names")::add);
     json.set("link", StandbyLinkJson.withoutSecrets(standby.link()));
     return json;
   }

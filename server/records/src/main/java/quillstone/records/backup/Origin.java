@@ -34,6 +34,8 @@ import quillstone.model.schema.LineageIdentity;
  * @param rivals unless empty, the only names whose writes it may have lacked
  * @param leftOut the nodes whose copies an override had left out while any of it was read, so that
  *     it may lack their acknowledged writes and takedowns. In order of name
+ * @param sharing the marks of the lineage that shared their takedowns with the index before any of
+ *     it was read. Empty in all but a backup, and in those of earlier releases
  */
 public record Origin(
     String cluster,
@@ -43,31 +45,53 @@ public record Origin(
     @Nullable Boolean lagging,
     List<String> names,
     List<String> rivals,
-    List<String> leftOut) {
+    List<String> leftOut,
+    LineageIdentity sharing) {
+  public Origin {
+    sharing = sharing.equals(lineage) ? LineageIdentity.NONE : sharing;
+  }
+
   public Origin(
       String cluster,
       List<String> restoredFrom,
       @Nullable String publicKey,
       LineageIdentity lineage) {
-    this(cluster, restoredFrom, publicKey, lineage, null, List.of(), List.of(), List.of());
+    this(
+        cluster,
+        restoredFrom,
+        publicKey,
+        lineage,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        LineageIdentity.NONE);
   }
 
   /** That of a backup with pages that were read when the index stood as the other says. */
   public Origin noBetterThan(Origin other) {
-    if (!Boolean.TRUE.equals(other.lagging)) {
-      return leavingOut(other.leftOut);
-    }
-    boolean both = Boolean.TRUE.equals(lagging);
+    boolean lags = Boolean.TRUE.equals(other.lagging);
+    boolean both = lags && Boolean.TRUE.equals(lagging);
+    Origin worse = lags ? other : this;
     return new Origin(
             cluster,
             restoredFrom,
             publicKey,
             lineage,
-            true,
-            both ? other.names.stream().filter(names::contains).toList() : other.names,
-            both && !rivals.equals(other.rivals) ? List.of() : other.rivals,
-            leftOut)
+            worse.lagging,
+            both ? other.names.stream().filter(names::contains).toList() : worse.names,
+            both && !rivals.equals(other.rivals) ? List.of() : worse.rivals,
+            leftOut,
+            relatives().sharedWith(other.relatives()))
         .leavingOut(other.leftOut);
+  }
+
+  /**
+   * A list or a standby has all that a backup lacks only if it has one of these. An index that was
+   * joined later may have been without the takedowns that were made in between.
+   */
+  public LineageIdentity relatives() {
+    return sharing.isEmpty() ? lineage : sharing;
   }
 
   /** That of an export which also has pages that were read without the copies of these nodes. */
@@ -80,7 +104,8 @@ public record Origin(
         lagging,
         names,
         rivals,
-        Stream.concat(leftOut.stream(), nodes.stream()).distinct().sorted().toList());
+        Stream.concat(leftOut.stream(), nodes.stream()).distinct().sorted().toList(),
+        sharing);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -93,7 +118,8 @@ public record Origin(
         json.has("lagging") ? (Boolean) json.get("lagging").asBoolean() : null,
         json.path("names").valueStream().map(JsonNode::asText).toList(),
         json.path("rivals").valueStream().map(JsonNode::asText).toList(),
-        json.path("left_out").valueStream().map(JsonNode::asText).toList());
+        json.path("left_out").valueStream().map(JsonNode::asText).toList(),
+        new LineageIdentity(json.path("sharing").valueStream().map(JsonNode::asText).toList()));
   }
 
   @JsonValue
@@ -110,6 +136,7 @@ public record Origin(
     if (!rivals.isEmpty()) {
       rivals.forEach(json.putArray("rivals")::add);
     }
+    sharing.marks().forEach(mark -> json.withArrayProperty("sharing").add(mark));
     leftOut.forEach(node -> json.withArrayProperty("left_out").add(node));
     return publicKey == null ? json : json.put("public_key", publicKey);
   }
@@ -141,7 +168,7 @@ public record Origin(
             plain.cluster,
             plain.restoredFrom,
             plain.publicKey,
-            LineageIdentities.in(state).of(now.lineage()))
+            LineageIdentities.in(state).of(now.lineage()).covered())
         .leavingOut(leftOutOf(state, now));
   }
 

@@ -211,8 +211,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                       return call.orders.create(spec, purpose, seen, means.clock.millis());
                     }))
         .thenCompose(
-            created ->
-                call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING, false));
+            created -> call.await(List.of(created.id()), entry -> entry.phase() == Phase.OPENING));
   }
 
   @Override
@@ -333,6 +332,12 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     return new Call(terms).awaitSettled(ids);
   }
 
+  /** The same, where no standby is waited for. */
+  public CompletableFuture<Boolean> awaitSettledHere(int id, long timeoutNanos) {
+    return steward.settle(
+        List.of(id), catalog -> !Call.isUnsettled(catalog, id), timeoutNanos, false);
+  }
+
   /** Completes once this node's catalog has the change. */
   public CompletableFuture<ShardSet> give(CollectionCommand command, Requester requester) {
     return new CollectionOrders(means.controllers, requester).give(command);
@@ -392,9 +397,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Boolean> join(List<Integer> ids) {
-      return orders
-          .give(new CollectionCommand.Join(ids))
-          .thenCompose(_ -> await(ids, this::isUnsettled, false));
+      return orders.give(new CollectionCommand.Join(ids)).thenCompose(_ -> awaitJoined(ids, false));
     }
 
     /** Goes on to the sets of lineages that are to be joined, if nothing else bars the change. */
@@ -431,7 +434,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       List<Integer> all = unions.stream().flatMap(union -> idsOf(catalog, union).stream()).toList();
       return checkAndJoin(catalog, unions, 0)
           .thenCompose(_ -> awaitSettled(all))
-          .thenAccept(Call::requireSettled);
+          .thenAccept(this::requireSettled);
     }
 
     /** Adds the lineages as one union, which takes in those that it overlaps. */
@@ -529,7 +532,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Boolean> publish(List<Integer> ids) {
-      CompletableFuture<Boolean> done = await(ids, entry -> !entry.isOpen(), false);
+      CompletableFuture<Boolean> done = await(ids, entry -> !entry.isOpen());
       for (int id : ids) {
         done = done.thenCompose(soFar -> soFar ? fence(id) : completedFuture(false));
       }
@@ -537,11 +540,23 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Boolean> awaitSettled(List<Integer> ids) {
-      return await(ids, this::isUnsettled, true);
+      return awaitJoined(ids, true);
     }
 
-    private boolean isUnsettled(CollectionEntry entry) {
-      return catalog().unsettled().contains(entry.lineage());
+    /** It waits for a standby only if one of these very collections has brought it takedowns. */
+    private CompletableFuture<Boolean> awaitJoined(List<Integer> ids, boolean patient) {
+      return steward.settle(
+          ids,
+          catalog ->
+              ids.stream()
+                  .noneMatch(id -> catalog.offsite().awaits(id) || isUnsettled(catalog, id)),
+          patient ? timeoutNanos : deadlineNanos - loop.nanos(),
+          patient);
+    }
+
+    private static boolean isUnsettled(CollectionCatalog catalog, int id) {
+      CollectionEntry entry = catalog.ownerOf(id);
+      return entry != null && catalog.unsettled().contains(entry.lineage());
     }
 
     /** A 400 or a 503 would say that nothing has changed, and a join cannot be undone. */
@@ -558,26 +573,27 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     CompletableFuture<Void> requireSettled(List<Integer> ids) {
-      return awaitSettled(ids).thenAccept(Call::requireSettled).thenRun(this::progressed);
+      return awaitSettled(ids).thenAccept(this::requireSettled).thenRun(this::progressed);
     }
 
-    private static void requireSettled(boolean settled) {
+    private void requireSettled(boolean settled) {
       if (!settled) {
         throw new ApiException(
             503,
             "unavailable_shards_exception",
-            "an index is still taking in the takedowns of its lineage: send the request again once its shards answer");
+            catalog().unsettled().isEmpty() && !catalog().offsite().standbys().isEmpty()
+                ? "a standby has yet to get the takedowns that a join has brought: see `quillstone standby status`, and send the request again"
+                : "an index is still taking in the takedowns of its lineage: send the request again once its shards answer");
       }
     }
 
     /** Waits until each of the collections is gone, or no longer pending. */
-    CompletableFuture<Boolean> await(
-        List<Integer> ids, Predicate<CollectionEntry> pending, boolean patient) {
+    CompletableFuture<Boolean> await(List<Integer> ids, Predicate<CollectionEntry> pending) {
       return steward.settle(
           ids,
           catalog -> ids.stream().map(catalog::ownerOf).filter(Objects::nonNull).noneMatch(pending),
-          patient ? timeoutNanos : deadlineNanos - loop.nanos(),
-          patient);
+          deadlineNanos - loop.nanos(),
+          false);
     }
 
     private CompletableFuture<Boolean> fence(int id) {

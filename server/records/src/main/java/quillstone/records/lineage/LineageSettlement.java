@@ -1,24 +1,23 @@
 package quillstone.records.lineage;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
@@ -30,32 +29,39 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionEntry.Phase;
 import quillstone.model.schema.Remains;
 import quillstone.model.schema.Standby;
+import quillstone.records.lineage.PersistentSteps.Step;
+import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
 
 /**
- * Settles one lineage: it fences the members, gives each the others' takedowns, gives each standby
- * those that it is not known to get anyway, and tells the controllers. It repeats a step that
- * fails, until the members have changed. Owned by the loop.
+ * Settles one lineage: it fences the members, gives each the others' takedowns, and tells the
+ * controllers. It also tells them which joined members have brought a standby nothing, and leaves
+ * the others to a {@link StandbySupply}. It repeats a step that fails, until the members have
+ * changed. Owned by the loop.
  */
 final class LineageSettlement {
-  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WRITE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int TAKEDOWNS_PER_WRITE = 500;
 
-  private final Loop loop;
   private final LineageSteward.Means means;
   private final int lineage;
   private final long revision;
   private final List<CollectionEntry> members;
   private final List<CollectionEntry> heirs;
   private final List<Standby> standbys;
-  private final Deque<Runnable> steps = new ArrayDeque<>();
-  private Runnable onProgress = () -> {};
+  private final PersistentSteps steps;
+
+  /** Whether it must supply the standbys itself, as controllers of 0.6 take for granted. */
+  private final boolean supplies;
+
+  /** By each standby's view, the joined members in which nothing has been found that it lacks. */
+  private final Map<Long, Set<Integer>> bringingNone = new HashMap<>();
+
   private boolean anyTakedown;
 
   LineageSettlement(Loop loop, LineageSteward.Means means, CollectionCatalog catalog, int lineage) {
-    this.loop = loop;
+    steps = new PersistentSteps(loop, this::isWanted);
+    supplies = means.orders().client().state().featureVersion() < FeatureVersion.COVERAGE;
     this.means = means;
     this.lineage = lineage;
     this.revision = catalog.revisionOf(lineage);
@@ -66,26 +72,33 @@ final class LineageSettlement {
 
   /** The listener hears of each step that has succeeded. */
   void start(Runnable listener) {
-    onProgress = listener;
     for (CollectionEntry member : members) {
-      steps.add(
-          () ->
-              persist(
-                  () -> ViewFence.raise(member.spec(), documentsOf(member)),
-                  raised -> raised,
-                  _ -> proceed()));
+      steps.addLast(
+          new Step<>(() -> ViewFence.raise(member.spec(), documentsOf(member)), raised -> raised));
     }
-    // So a new, empty member is listed before it gets the others' takedowns, and needs no link.
+    // So a new, empty member is listed before it gets the others' takedowns.
     var uncopiedFirst = Comparator.comparing((CollectionEntry it) -> lacking(it).isEmpty());
     for (CollectionEntry source : members.stream().sorted(uncopiedFirst).toList()) {
       // One that has not opened was given each of its takedowns after another member had it.
       if (source.phase() != Phase.OPENING
-          && !(heirs.equals(List.of(source)) && lacking(source).isEmpty())) {
-        steps.add(() -> list(source, new Key(source.id(), "")));
+          && (!heirs.equals(List.of(source)) || concernsAStandby(source))) {
+        steps.addLast(listing(source, new Key(source.id(), "")));
       }
     }
-    steps.add(() -> persist(this::report, _ -> !isWanted(), _ -> {}));
-    proceed();
+    for (Standby standby : standbys) {
+      var none = new TreeSet<>(standby.joined().keySet());
+      none.retainAll(phasesOf(members).keySet());
+      bringingNone.put(standby.view(), none);
+      steps.addLast(new Step<>(() -> excuse(standby, List.copyOf(none)), _ -> true));
+    }
+    steps.addLast(new Step<>(this::report, _ -> !isWanted()));
+    steps.start(listener);
+  }
+
+  private CompletableFuture<ClusterState> excuse(Standby standby, List<Integer> ids) {
+    return ids.isEmpty()
+        ? CompletableFuture.completedFuture(means.orders().client().state())
+        : means.orders().giveRepeatable(StandbySupply.report(standby, ids));
   }
 
   /**
@@ -98,7 +111,7 @@ final class LineageSettlement {
 
   private boolean isWantedIn(CollectionCatalog catalog) {
     if (!catalog.unsettled().contains(lineage)
-        || !catalog.offsite().standbysOf(lineage).equals(standbys)) {
+        || !viewsOf(catalog.offsite().standbysOf(lineage)).equals(viewsOf(standbys))) {
       return false;
     }
     Map<Integer, Phase> phases = phasesOf(members);
@@ -108,6 +121,10 @@ final class LineageSettlement {
                 .filter(join -> members.stream().anyMatch(each -> each.revision() <= join.view()))
                 .noneMatch(
                     join -> join.isHold() && join.ids().stream().anyMatch(phases::containsKey)));
+  }
+
+  private static List<Long> viewsOf(List<Standby> standbys) {
+    return standbys.stream().map(Standby::view).toList();
   }
 
   private static Map<Integer, Phase> phasesOf(List<CollectionEntry> members) {
@@ -130,12 +147,8 @@ final class LineageSettlement {
         .apply(requireNonNullElse(means.catalog().ownerOf(member.id()), member));
   }
 
-  private void proceed() {
-    loop.execute(steps.remove());
-  }
-
-  private void list(CollectionEntry source, Key after) {
-    persist(
+  private Step<Page> listing(CollectionEntry source, Key after) {
+    return new Step<>(
         () ->
             means
                 .listings()
@@ -145,14 +158,16 @@ final class LineageSettlement {
           anyTakedown |= !page.changes().isEmpty();
           Key next = page.next();
           // With no heir yet, one takedown is enough to show that a keeper is needed.
-          if (next != null && !(anyTakedown && heirs.isEmpty() && lacking(source).isEmpty())) {
-            steps.addFirst(() -> list(source, next));
+          if (next != null && !(anyTakedown && heirs.isEmpty() && !concernsAStandby(source))) {
+            steps.addFirst(listing(source, next));
           }
           heirs.stream()
               .filter(heir -> !heir.equals(source))
               .forEach(heir -> planCopies(page.changes(), source, heir));
-          planOffsite(page.changes(), lacking(source));
-          proceed();
+          if (supplies) {
+            steps.addFirst(StandbySupply.giving(means.standbys(), lacking(source), page.changes()));
+          }
+          noteWhatIsBrought(page.changes(), source);
         });
   }
 
@@ -160,15 +175,21 @@ final class LineageSettlement {
     return standbys.stream().filter(each -> each.uncopied().contains(source.id())).toList();
   }
 
-  private void planOffsite(List<Change> takedowns, List<Standby> lacking) {
-    if (!lacking.isEmpty()) {
-      List<Write> writes = takedowns.stream().map(change -> copyOf(change, true)).toList();
-      steps.addFirst(
-          () ->
-              persist(
-                  () -> means.standbys().giveAll(lacking, writes, WRITE_NANOS),
-                  Optional::isEmpty,
-                  _ -> proceed()));
+  private boolean concernsAStandby(CollectionEntry source) {
+    return lacking(source).stream()
+        .anyMatch(each -> supplies || each.joined().containsKey(source.id()));
+  }
+
+  /**
+   * A takedown that was written since the join has a coordinator which knows of the standby, or is
+   * a copy of another member's. So only an earlier one counts.
+   */
+  private void noteWhatIsBrought(List<Change> takedowns, CollectionEntry source) {
+    for (Standby standby : standbys) {
+      long joined = standby.joined().getOrDefault(source.id(), 0L);
+      if (takedowns.stream().anyMatch(each -> each.version().plainStamp().view() < joined)) {
+        requireNonNull(bringingNone.get(standby.view())).remove(source.id());
+      }
     }
   }
 
@@ -182,11 +203,9 @@ final class LineageSettlement {
               .map(change -> copyOf(change, mayHaveText))
               .toList();
       steps.addFirst(
-          () ->
-              persist(
-                  () -> documentsOf(heir).write(writes, WRITE_NANOS),
-                  outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance),
-                  _ -> proceed()));
+          new Step<>(
+              () -> documentsOf(heir).write(writes, WRITE_NANOS),
+              outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance)));
     }
   }
 
@@ -213,37 +232,5 @@ final class LineageSettlement {
     return mayHaveText
         ? LineageDocuments.reopened(id, takedown.body())
         : Receipt.parse(takedown.body()).takedown(id);
-  }
-
-  private <T> void persist(
-      Supplier<CompletableFuture<T>> step, Predicate<T> succeeded, Consumer<T> then) {
-    persist(step, succeeded, then, FIRST_PAUSE_NANOS);
-  }
-
-  private <T> void persist(
-      Supplier<CompletableFuture<T>> step,
-      Predicate<T> succeeded,
-      Consumer<T> then,
-      long pauseNanos) {
-    if (isWanted()) {
-      Runnable again =
-          () ->
-              loop.schedule(
-                  pauseNanos,
-                  () ->
-                      persist(
-                          step, succeeded, then, Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS)));
-      loop.when(
-          step.get(),
-          result -> {
-            if (succeeded.test(result)) {
-              onProgress.run();
-              then.accept(result);
-            } else {
-              again.run();
-            }
-          },
-          _ -> again.run());
-    }
   }
 }

@@ -21,12 +21,13 @@ import quillstone.model.document.Documents;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.Standby;
 import quillstone.records.listing.Listings;
 
 /**
- * Sees to it that every lineage whose members have changed gets settled. The coordinator that was
- * asked for the change begins at once, and the others one after another, in case it has died. Two
- * at once do no harm. Owned by the loop.
+ * Sees to it that every lineage whose members have changed gets settled, and its standbys supplied.
+ * The coordinator that was asked for the change begins at once, and the others one after another,
+ * in case it has died. Two at once do no harm. Owned by the loop.
  */
 final class LineageSteward {
   private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -84,7 +85,10 @@ final class LineageSteward {
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Integer, LineageSettlement> running = new TreeMap<>();
 
-  /** For each unsettled lineage, the wait for this node's turn. */
+  /** By the view of each one's standby. */
+  private final Map<Long, StandbySupply> supplies = new TreeMap<>();
+
+  /** For each lineage that needs work, the wait for this node's turn. */
   private final Map<Integer, Loop.Timer> turns = new TreeMap<>();
 
   private final Set<Integer> due = new TreeSet<>();
@@ -141,23 +145,38 @@ final class LineageSteward {
       waiter.lineages().forEach(due::add);
     }
     waiters.removeIf(waiter -> waiter.result.isDone());
-    due.retainAll(catalog.unsettled());
+    var unfinished = new TreeSet<>(catalog.unsettled());
+    List<Standby> lacking =
+        catalog.offsite().standbys().stream().filter(each -> !each.uncopied().isEmpty()).toList();
+    lacking.forEach(standby -> unfinished.add(standby.lineage()));
+    due.retainAll(unfinished);
+    supplies.values().removeIf(supply -> !supply.isWanted());
     running.values().removeIf(settlement -> !settlement.isWanted());
     for (int lineage : List.copyOf(turns.keySet())) {
-      if (!catalog.unsettled().contains(lineage)) {
+      if (!unfinished.contains(lineage)) {
         requireNonNull(turns.remove(lineage)).cancel();
       }
     }
-    for (int lineage : catalog.unsettled()) {
+    for (int lineage : unfinished) {
       if (!due.contains(lineage)) {
         turns.computeIfAbsent(
             lineage, _ -> loop.schedule(nanosUntilTurn(), () -> takeTurn(lineage)));
+      } else if (!catalog.unsettled().contains(lineage)) {
+        lacking.stream()
+            .filter(each -> each.lineage() == lineage && !supplies.containsKey(each.view()))
+            .forEach(standby -> supply(standby, catalog.membersOf(lineage).getFirst()));
       } else if (!running.containsKey(lineage)) {
         var settlement = new LineageSettlement(loop, means, catalog, lineage);
         running.put(lineage, settlement);
         settlement.start(() -> progressed(lineage));
       }
     }
+  }
+
+  private void supply(Standby standby, CollectionEntry source) {
+    var supply = new StandbySupply(loop, means, standby, source);
+    supplies.put(standby.view(), supply);
+    supply.start(() -> progressed(standby.lineage()));
   }
 
   private void progressed(int lineage) {

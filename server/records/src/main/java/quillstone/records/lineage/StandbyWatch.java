@@ -16,6 +16,7 @@ import quillstone.control.state.LineageIdentities;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
 
@@ -47,7 +48,7 @@ public final class StandbyWatch {
     // Its lineage may have gained marks whose takedowns it has yet to get.
     LineageIdentity covered =
         standby.uncopied().isEmpty()
-            ? LineageIdentities.in(state).of(standby.lineage())
+            ? LineageIdentities.in(state).of(standby.lineage()).covered()
             : LineageIdentity.NONE;
     return means.standbys().greet(standby.link(), covered, ANSWER_NANOS);
   }
@@ -76,6 +77,20 @@ public final class StandbyWatch {
     Gauge.builder("quillstone.standby.broken.links", () -> obstacles.size()).register(meters);
   }
 
+  /** The names that lead, or last led, to its lineage and no other. */
+  public static List<String> namesOf(Standby standby, CollectionCatalog catalog) {
+    Stream<String> present =
+        catalog.byName().entrySet().stream()
+            .filter(
+                it -> it.getValue().stream().allMatch(each -> each.lineage() == standby.lineage()))
+            .map(Map.Entry::getKey);
+    Stream<String> former =
+        catalog.formerNames().entrySet().stream()
+            .filter(it -> it.getValue() == standby.lineage())
+            .map(Map.Entry::getKey);
+    return Stream.concat(present, former).toList();
+  }
+
   /** Hears of each new state. */
   void review() {
     if (!watching && !standbys().isEmpty()) {
@@ -85,6 +100,11 @@ public final class StandbyWatch {
   }
 
   private Stream<String> problemOf(Standby standby) {
+    if (namesOf(standby, means.catalog()).isEmpty()) {
+      return Stream.of(
+          "the standby [%s] protects no index, since all of its names have passed to other lineages: remove it, with --collection %s"
+              .formatted(standby.name(), standby.link().index()));
+    }
     String obstacle = obstacles.get(standby.link().id());
     if (obstacle != null) {
       return Stream.of(

@@ -24,14 +24,21 @@ import quillstone.records.backup.Origin;
  *
  * @param asOf when the walk began
  * @param leftOut see {@link Origin#leftOut}
+ * @param lineage tells the marks that the index had then from any others. Empty while a coordinator
+ *     of 0.6 may have to go on with the walk
  */
-public record ListChain(Instant asOf, long receipts, String digest, List<String> leftOut) {
+public record ListChain(
+    Instant asOf, long receipts, String digest, List<String> leftOut, String lineage) {
   public static final int LIST_FORMAT = 1;
 
+  /** The type of the error that ends a walk whose lineage has changed. */
+  public static final String OUTDATED = "lineage_changed_exception";
+
+  private static final String OF_LINEAGE = "lineage";
   private static final String MAC = "HmacSHA256";
 
-  public static ListChain begin(Instant now) {
-    return new ListChain(now, 0, new ReceiptDigest().text(), List.of());
+  public static ListChain begin(Instant now, String lineage) {
+    return new ListChain(now, 0, new ReceiptDigest().text(), List.of(), lineage);
   }
 
   /** Null unless the cluster made the token for this very place, so no page can be left out. */
@@ -41,15 +48,14 @@ public record ListChain(Instant asOf, long receipts, String digest, List<String>
     if (!MessageDigest.isEqual(sealed(state, place, key).getBytes(UTF_8), token.getBytes(UTF_8))) {
       return null;
     }
-    List<String> parts = List.of(state.split("_", -1));
+    String[] halves = state.split("_" + OF_LINEAGE, -1);
+    List<String> parts = List.of(halves[0].split("_", -1));
     return new ListChain(
         Instant.parse(parts.get(0)),
         Long.parseLong(parts.get(1)),
         parts.get(2),
-        parts.stream()
-            .skip(3)
-            .map(hex -> new String(HexFormat.of().parseHex(hex), UTF_8))
-            .toList());
+        parts.stream().skip(3).map(hex -> new String(HexFormat.of().parseHex(hex), UTF_8)).toList(),
+        halves.length > 1 ? halves[1] : "");
   }
 
   public ListChain plus(Iterable<JsonNode> page) {
@@ -59,7 +65,7 @@ public record ListChain(Instant asOf, long receipts, String digest, List<String>
       running.add(receipt);
       count++;
     }
-    return new ListChain(asOf, count, running.text(), leftOut);
+    return new ListChain(asOf, count, running.text(), leftOut, lineage);
   }
 
   /** After a page that was read without the copies of these nodes. */
@@ -68,7 +74,8 @@ public record ListChain(Instant asOf, long receipts, String digest, List<String>
         asOf,
         receipts,
         digest,
-        Stream.concat(leftOut.stream(), nodes.stream()).distinct().toList());
+        Stream.concat(leftOut.stream(), nodes.stream()).distinct().toList(),
+        lineage);
   }
 
   /** The place names the index and the page that must come next. */
@@ -77,7 +84,8 @@ public record ListChain(Instant asOf, long receipts, String digest, List<String>
         leftOut.stream()
             .map(node -> "_" + HexFormat.of().formatHex(node.getBytes(UTF_8)))
             .collect(joining());
-    return sealed(asOf + "_" + receipts + "_" + digest + nodes, place, key);
+    String marks = lineage.isEmpty() ? "" : "_" + OF_LINEAGE + lineage;
+    return sealed(asOf + "_" + receipts + "_" + digest + nodes + marks, place, key);
   }
 
   /** The last line of an exported list. */
