@@ -1,6 +1,5 @@
 package quillstone.simulation;
 
-import quillstone.model.schema.LineageIdentity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
@@ -27,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Outcome;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.LineageIdentity;
 import quillstone.replication.message.Request;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;

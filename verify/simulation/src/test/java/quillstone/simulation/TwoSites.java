@@ -1,6 +1,5 @@
 package quillstone.simulation;
 
-import quillstone.control.state.LineageIdentities;
 import static java.util.Objects.requireNonNull;
 import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
@@ -17,6 +16,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.OffsiteCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Key;

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
@@ -156,6 +157,46 @@ class BucketsTest {
       assertThat(late.join().output()).contains("by another command");
     }
     verify(at("race")).expectSuccess();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"small, PUT.*zst.*", "small, PUT.*backup.json.*", "large, POST.*uploadId.*"})
+  void anUploadThatAGatewayAnswersDoesNotCount(String index, String request) throws IOException {
+    try (var link =
+        new RoughLink(s3, line -> line.matches(request) ? Fate.INTERCEPTED : Fate.PASSES)) {
+      assertThat(run(link.url(), "backup", index, at("gateway" + request.length())).output())
+          .contains("not the store's confirmation");
+    }
+  }
+
+  @Test
+  void aCallIsMadeAnewOnceItsCredentialsHaveExpired() throws IOException {
+    var uploads = new AtomicInteger();
+    try (var link =
+        new RoughLink(
+            s3,
+            line ->
+                line.startsWith("PUT") && uploads.incrementAndGet() == 1
+                    ? Fate.EXPIRED
+                    : Fate.PASSES)) {
+      run(link.url(), "backup", "small", at("role")).expectSuccess();
+    }
+  }
+
+  @Test
+  void theMappingFollowsTheSealAndAResumeSuppliesIt() throws IOException {
+    try (var link =
+        new RoughLink(
+            s3, line -> line.matches("PUT.*mapping.json.*") ? Fate.FORBIDDEN : Fate.PASSES)) {
+      assertThat(run(link.url(), "backup", "small", at("sealed")).exitCode()).isOne();
+    }
+    assertThat(s3.keysBelow("sealed/")).contains("sealed/backup.json");
+    calls.ok("PUT /small/_mapping", "{'properties':{'judge':{'type':'keyword'}}}");
+
+    run(s3.url(), "backup", "small", at("sealed"), "--resume").expectSuccess();
+
+    verify(at("sealed")).expectSuccess();
+    assertThat(s3.get("sealed/mapping.json")).asString(UTF_8).doesNotContain("judge");
   }
 
   @Test

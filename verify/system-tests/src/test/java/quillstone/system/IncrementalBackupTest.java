@@ -33,6 +33,8 @@ class IncrementalBackupTest {
       quillstone("backup", dir, full, "--part=1/2").expectSuccess();
       assertThat(quillstone("verify-backup", full).output()).contains("no complete backup");
       assertThat(quillstone("backup", dir, full).output()).contains("not empty", "--resume");
+      assertThat(quillstone("backup", dir, full, "--part=1/2").output())
+          .contains("not empty", "--resume");
       var written = Files.getLastModifiedTime(full.resolve("shard-00000.zst"));
       Files.write(full.resolve("shard-00002.zst"), new byte[7]);
       assertThat(quillstone("backup", dir, full, "--resume").expectSuccess())
@@ -74,5 +76,8 @@ class IncrementalBackupTest {
     Program.Result lacking = quillstone("verify-backup", next);
     assertThat(lacking.exitCode()).isEqualTo(1);
     assertThat(lacking.output()).contains("shard-00003.zst is missing");
+    Path mapping = folder.resolve("mapping.json");
+    assertThat(quillstone("verify-backup", next, "--save-mapping", mapping).exitCode()).isOne();
+    assertThat(mapping).content().contains("body");
   }
 }

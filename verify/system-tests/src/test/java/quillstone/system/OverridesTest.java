@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.EarlierManifest;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -90,8 +91,7 @@ class OverridesTest {
     expectLeftOut(quillstone("restore", backup, "--takedowns", list, into, url));
     assertThat(front.get("/copy").status()).isEqualTo(404);
     // As if the backup had been made before the override.
-    Path manifest = backup.resolve("backup.json");
-    Files.writeString(manifest, Files.readString(manifest).replace("left_out", "other"));
+    EarlierManifest.dropFromOrigin(backup, "left_out");
     expectLeftOut(quillstone("restore", backup, "--takedowns", doubtful, into, url));
     quillstone("restore", backup, "--takedowns", doubtful, "--even-if-left-out", into, url)
         .expectSuccess();

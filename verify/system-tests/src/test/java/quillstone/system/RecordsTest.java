@@ -26,6 +26,7 @@ import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.Manifest;
 import quillstone.store.disk.DecodedFiles;
+import quillstone.system.harness.EarlierManifest;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -163,8 +164,7 @@ class RecordsTest {
           thinned, ((ObjectNode) json(Files.readString(thinned))).without("signature").toString());
       expectFailure(run(cluster, "restore", backup, "--takedowns", thinned), "is unsigned");
       String manifest = Files.readString(backup.resolve("backup.json"));
-      Files.writeString(
-          backup.resolve("backup.json"), manifest.replaceAll(",\\s*\"public_key\"[^}]*", ""));
+      EarlierManifest.dropFromOrigin(backup, "public_key");
       expectFailure(run(cluster, "restore", backup, "--takedowns", thinned), "lacks the takedown");
       Files.writeString(backup.resolve("backup.json"), manifest);
       expectFailure(run(cluster, "restore", backup, "--takedowns", foreign), "is of cluster");

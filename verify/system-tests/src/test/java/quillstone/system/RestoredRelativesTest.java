@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.api.document.Receipt;
 import quillstone.records.backup.Bundle;
 import quillstone.system.harness.CuttingProxy;
+import quillstone.system.harness.EarlierManifest;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -363,8 +364,7 @@ class RestoredRelativesTest {
 
   private static Path backUpWithoutStanding(String index) throws IOException {
     Path backup = backUp(cluster, index, index);
-    Path manifest = backup.resolve("backup.json");
-    Files.writeString(manifest, Files.readString(manifest).replace("\"lagging\"", "\"other\""));
+    EarlierManifest.dropFromOrigin(backup, "lagging");
     return backup;
   }
 

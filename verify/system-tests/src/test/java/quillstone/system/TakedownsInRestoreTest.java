@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static quillstone.system.harness.Program.quillstone;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +21,7 @@ import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.Manifest;
 import quillstone.system.harness.CuttingProxy;
+import quillstone.system.harness.EarlierManifest;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -175,9 +174,7 @@ class TakedownsInRestoreTest {
         Files.copy(file, old.resolve(file.getFileName()));
       }
     }
-    var manifest = (ObjectNode) new ObjectMapper().readTree(old.resolve("backup.json").toFile());
-    manifest.put("format", 1).remove("origin");
-    Files.writeString(old.resolve("backup.json"), manifest.toString());
+    EarlierManifest.rewrite(old, manifest -> manifest.put("format", 1).remove("origin"));
     Path ofDrill = folder.resolve("drill.ndjson");
     try (var drill = restoring("drill", backup.resolve("mapping.json"))) {
       run(drill, "restore", old, "--takedowns", list).expectSuccess();

@@ -3,33 +3,22 @@ package quillstone.cli.bucket;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
+import java.util.Collection;
 import java.util.List;
 import quillstone.records.backup.BackupStore;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/**
- * A backup below a prefix. A bucket has no locks, so each attempt at a shard writes objects of its
- * own, and a command that wakes late can harm none that a manifest names.
- */
+/** A backup below a prefix. */
 record BucketStore(ObjectStore store, Location.InBucket place) implements BackupStore {
-  private static final SecureRandom TAGS = new SecureRandom();
-
-  private record Tagged(String tag) implements Attempt {
-    @Override
-    public void close() {}
-  }
-
   @Override
   public List<String> prepare() throws IOException {
-    var keys = new ArrayList<String>();
     return store.call(
         place,
         s3 -> {
+          var keys = new ArrayList<String>();
           for (var page :
               s3.listObjectsV2Paginator(
                   it -> it.bucket(place.bucket()).prefix(place.prefix()).delimiter("/"))) {
@@ -47,9 +36,13 @@ record BucketStore(ObjectStore store, Location.InBucket place) implements Backup
   }
 
   @Override
-  public Attempt begin(String name) {
-    return new Tagged(HexFormat.of().toHexDigits(TAGS.nextLong()));
+  public boolean reserve(String name) {
+    return false;
   }
+
+  /** An object is durable once it can be listed. */
+  @Override
+  public void force(Collection<String> names) {}
 
   @Override
   public Draft write(String name) {

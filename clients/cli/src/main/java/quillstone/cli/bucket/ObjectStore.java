@@ -47,8 +47,11 @@ final class ObjectStore {
   /** A socket's own timeout covers only reads. In this time 8 MB go at 70 KB a second. */
   private static final Duration LONGEST_ATTEMPT = Duration.ofMinutes(2);
 
-  /** The store has found that an upload was damaged on its way. */
-  private static final Set<String> DAMAGED = Set.of("BadDigest", "XAmzContentSHA256Mismatch");
+  /** The store has found that an upload was damaged on its way, or overlapped another. */
+  private static final Set<String> PASSING =
+      Set.of("BadDigest", "XAmzContentSHA256Mismatch", "ConditionalRequestConflict");
+
+  private static final Set<String> EXPIRED = Set.of("ExpiredToken", "TokenRefreshRequired");
 
   private final S3Client client;
   private final Map<Location.InBucket, int[]> blockSums = new ConcurrentHashMap<>();
@@ -93,6 +96,7 @@ final class ObjectStore {
         Apache5HttpClient.builder()
             .maxConnections(MAX_CONNECTIONS)
             .expectContinueEnabled(false)
+            .proxyConfiguration(ProxySetting.of(endpoint, System.getenv()))
             .build();
     Function<Integer, S3Client> clients =
         attempts -> client(endpoint, where, credentials, http, attempts);
@@ -117,7 +121,7 @@ final class ObjectStore {
             .maxAttempts(attempts)
             .backoffStrategy(PAUSES)
             .throttlingBackoffStrategy(PAUSES)
-            .retryOnException(failure -> DAMAGED.contains(codeOf(failure)))
+            .retryOnException(failure -> PASSING.contains(codeOf(failure)))
             // It would end all retries after some 100, which a brief outage of 32 readers uses up.
             .circuitBreakerEnabled(false)
             .build();
@@ -140,7 +144,7 @@ final class ObjectStore {
   /** Makes a request about this place, and puts its failure in the terms of files. */
   <T> T call(Location.InBucket place, Function<S3Client, T> request) throws IOException {
     try {
-      return request.apply(client);
+      return renewingCredentials(request);
     } catch (S3Exception e) {
       String code = codeOf(e);
       if (e.statusCode() == 404 && !Set.of("NoSuchBucket", "NoSuchUpload").contains(code)) {
@@ -154,6 +158,19 @@ final class ObjectStore {
           e);
     } catch (SdkException e) {
       throw new IOException("%s: %s".formatted(place, rootOf(e).getMessage()), e);
+    }
+  }
+
+  /** The library signs all attempts of a call with the credentials that it began with. */
+  private <T> T renewingCredentials(Function<S3Client, T> request) {
+    try {
+      return request.apply(client);
+    } catch (S3Exception e) {
+      // The answer to a HEAD has no body, and so no code.
+      if (EXPIRED.contains(codeOf(e)) || (e.statusCode() == 400 && codeOf(e).isEmpty())) {
+        return request.apply(client);
+      }
+      throw e;
     }
   }
 

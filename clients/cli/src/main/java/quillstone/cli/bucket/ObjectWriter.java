@@ -9,15 +9,21 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quillstone.records.backup.BackupStore;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -99,6 +105,7 @@ final class ObjectWriter implements BackupStore.Draft {
     commit(Condition.ANY);
   }
 
+  /** It counts only once the store has confirmed it. A gateway may answer 200 in its place. */
   void commit(Condition condition) throws IOException {
     try {
       if (upload == null) {
@@ -137,30 +144,51 @@ final class ObjectWriter implements BackupStore.Draft {
   }
 
   private void put(Condition condition) throws IOException {
-    store.call(
-        object,
-        s3 ->
-            s3.putObject(
-                it ->
-                    it.bucket(object.bucket())
-                        .key(object.key())
-                        .metadata(mark)
-                        .contentMD5(filling.md5())
-                        .ifMatch(condition.ifMatch)
-                        .ifNoneMatch(condition.ifNoneMatch),
-                filling.body()));
+    String md5 = filling.md5();
+    PutObjectResponse answer =
+        store.call(
+            object,
+            s3 ->
+                s3.putObject(
+                    it ->
+                        it.bucket(object.bucket())
+                            .key(object.key())
+                            .metadata(mark)
+                            .contentMD5(md5)
+                            .ifMatch(condition.ifMatch)
+                            .ifNoneMatch(condition.ifNoneMatch),
+                    filling.body()));
+    // A page may have a tag too. The store's is the MD5, unless it encrypts.
+    String tag = Objects.toString(answer.eTag(), "").toLowerCase(Locale.ROOT);
+    if (!tag.contains(HexFormat.of().formatHex(Base64.getDecoder().decode(md5)))
+        && (tag.isEmpty() || answer.serverSideEncryptionAsString() == null)) {
+      throw unconfirmed();
+    }
+  }
+
+  /** Gives what only the store's own answer has. */
+  private String confirmed(Function<S3Client, @Nullable String> request) throws IOException {
+    String proof = store.call(object, s3 -> Objects.toString(request.apply(s3), ""));
+    if (proof.isEmpty()) {
+      throw unconfirmed();
+    }
+    return proof;
+  }
+
+  private IOException unconfirmed() {
+    return new IOException(
+        object
+            + ": the answer was 200, but not the store's confirmation, so a gateway may have kept the upload from it");
   }
 
   private void sendPart() throws IOException {
     if (upload == null) {
       upload =
-          store
-              .call(
-                  object,
-                  s3 ->
-                      s3.createMultipartUpload(
-                          it -> it.bucket(object.bucket()).key(object.key()).metadata(mark)))
-              .uploadId();
+          confirmed(
+              s3 ->
+                  s3.createMultipartUpload(
+                          it -> it.bucket(object.bucket()).key(object.key()).metadata(mark))
+                      .uploadId());
     }
     awaitLastPart();
     String id = upload;
@@ -174,19 +202,17 @@ final class ObjectWriter implements BackupStore.Draft {
   private CompletedPart send(String id, int number, Part part) {
     try {
       String tag =
-          store
-              .call(
-                  object,
-                  s3 ->
-                      s3.uploadPart(
+          confirmed(
+              s3 ->
+                  s3.uploadPart(
                           it ->
                               it.bucket(object.bucket())
                                   .key(object.key())
                                   .uploadId(id)
                                   .partNumber(number)
                                   .contentMD5(part.md5()),
-                          part.body()))
-              .eTag();
+                          part.body())
+                      .eTag());
       return CompletedPart.builder().partNumber(number).eTag(tag).build();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -208,17 +234,17 @@ final class ObjectWriter implements BackupStore.Draft {
 
   private void complete(Condition condition) throws IOException {
     List<CompletedPart> all = parts.stream().map(CompletableFuture::join).toList();
-    store.call(
-        object,
+    confirmed(
         s3 ->
             s3.completeMultipartUpload(
-                it ->
-                    it.bucket(object.bucket())
-                        .key(object.key())
-                        .uploadId(upload)
-                        .multipartUpload(whole -> whole.parts(all))
-                        .ifMatch(condition.ifMatch)
-                        .ifNoneMatch(condition.ifNoneMatch)));
+                    it ->
+                        it.bucket(object.bucket())
+                            .key(object.key())
+                            .uploadId(upload)
+                            .multipartUpload(whole -> whole.parts(all))
+                            .ifMatch(condition.ifMatch)
+                            .ifNoneMatch(condition.ifNoneMatch))
+                .eTag());
   }
 
   private boolean isWritten() {

@@ -34,6 +34,7 @@ import quillstone.records.listing.Page;
         "Copies every write acknowledged so far to a new folder, while the cluster goes on serving.")
 public final class BackupCommand implements Callable<Integer> {
   private static final int NODES_PER_READER = 4;
+  private static final String WRITTEN_BUT = "the backup is written, but";
   private static final Duration ANNOUNCING = Duration.ofSeconds(5);
 
   @Mixin final Connection connection = new Connection();
@@ -85,6 +86,13 @@ public final class BackupCommand implements Callable<Integer> {
       if (base != null) {
         requireFit(base, export);
       }
+      Manifest sealed = resume ? folder.unfinishedSeal() : null;
+      if (sealed != null && export.indexUuid().equals(sealed.index())) {
+        folder.writeMapping(sealed);
+        finish(folder, export, sealed);
+        LeftOutCopies.requireNone(sealed.origin(), WRITTEN_BUT, LeftOutCopies.EXPORT_AGAIN);
+        return 0;
+      }
       folder.create(resume || part != null);
       Manifest.Base link =
           base == null
@@ -110,6 +118,11 @@ public final class BackupCommand implements Callable<Integer> {
                 throw new IOException(
                     path
                         + " was begun with another cluster, index or --base: give this backup a new folder");
+              }
+              if (notes[shard] != null && !resume) {
+                throw new IOException(
+                    "%s is not empty, and has this part as it was at %s: give each backup a new folder, or go on with this one by --resume"
+                        .formatted(path, notes[shard].began()));
               }
             }
           });
@@ -145,7 +158,7 @@ public final class BackupCommand implements Callable<Integer> {
         System.out.println(tally.summary() + " this time.");
       }
       // It is worth having all the same.
-      LeftOutCopies.requireNone(origin, "the backup is written, but", LeftOutCopies.EXPORT_AGAIN);
+      LeftOutCopies.requireNone(origin, WRITTEN_BUT, LeftOutCopies.EXPORT_AGAIN);
     }
     return 0;
   }
@@ -202,7 +215,7 @@ public final class BackupCommand implements Callable<Integer> {
     List<Part> parts = notes.stream().map(BackupFolder.Note::part).toList();
     var manifest =
         new Manifest(
-            Manifest.formatFor(parts),
+            Manifest.FORMAT,
             session.collection(),
             origin,
             notes.stream()
@@ -217,16 +230,23 @@ public final class BackupCommand implements Callable<Integer> {
             export.indexUuid(),
             base);
     folder.seal(manifest);
+    finish(folder, export, manifest);
+    return origin;
+  }
+
+  private void finish(BackupFolder folder, Export export, Manifest manifest) {
     System.out.println(describe(path, manifest));
+    if (resume) {
+      System.out.println("Its earliest shard was read at " + manifest.began() + ".");
+    }
     try {
       folder.tidy(manifest);
     } catch (IOException e) {
       System.out.println("It is whole, but what else was written there stays: " + e.getMessage());
     }
-    if (origin.leftOut().isEmpty()) {
+    if (LeftOutCopies.of(manifest.origin()).isEmpty()) {
       announce(export, manifest);
     }
-    return origin;
   }
 
   /** A backup needs no controller, so this is tried once. */

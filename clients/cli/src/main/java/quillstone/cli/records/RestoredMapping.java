@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
@@ -22,6 +24,7 @@ import quillstone.cli.text.TextLines;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
+import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
 import quillstone.records.backup.Backup;
 import quillstone.records.backup.BackupFolder;
@@ -31,10 +34,14 @@ import quillstone.records.backup.Manifest;
  * The mapping that a backup is restored into: its own, or another from a file.
  *
  * @param definition as an index is created with it
+ * @param format that of the backup, since earlier ones say less of their mapping
  */
-record RestoredMapping(JsonNode definition, String file, boolean isOther, boolean knowsSettings) {
+record RestoredMapping(JsonNode definition, String file, boolean isOther, int format) {
+  private static final int FIRST_WITH_SETTINGS = 2;
+  private static final int FIRST_WITH_RULES = 4;
+
   static RestoredMapping ownOf(BackupFolder folder, Manifest backup) {
-    return new RestoredMapping(backup.mapping(), folder.mapping(), false, backup.format() > 1);
+    return new RestoredMapping(backup.mapping(), folder.mapping(), false, backup.format());
   }
 
   static RestoredMapping read(Path file) throws IOException {
@@ -48,7 +55,7 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, boolea
           definition.set("settings", MappingJson.formatSettings(mapping)),
           file.toString(),
           true,
-          true);
+          Manifest.FORMAT);
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
@@ -130,10 +137,11 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, boolea
 
   /** Fails unless the index was created with it. That may have gained fields since. */
   void requireFitOfIndex(JsonNode actual) throws IOException {
-    if (hasGrownInto(actual)) {
-      return;
-    }
-    if (!fieldsOf(actual).equals(fieldsOf(definition))) {
+    boolean whole = !isOther && format >= FIRST_WITH_RULES;
+    boolean grown = hasGrownInto(actual);
+    String rule = differingRule(parse(actual), parse(definition), whole);
+    Map<String, JsonNode> fields = fieldsOf(actual);
+    if (grown ? whole && !haveTheirOptions(fields) : !fields.equals(fieldsOf(definition))) {
       throw new IOException(
           "this cluster has other fields than the %s: create it with --mapping %s%s"
               .formatted(
@@ -141,11 +149,64 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, boolea
                   file,
                   isOther ? "" : ", or give its own mapping to restore --mapping"));
     }
-    if (knowsSettings && !settingsOf(actual).equals(settingsOf(definition))) {
+    if (rule != null) {
+      throw new IOException(
+          "this cluster's mapping differs from the %s's in [%s]: create it with --mapping %s"
+              .formatted(isOther ? "file" : "backup", rule, file));
+    }
+    if ((grown ? whole : format >= FIRST_WITH_SETTINGS)
+        && !settingsOf(actual).equals(settingsOf(definition))) {
       throw new IOException(
           "this cluster has other settings than the %s, such as k1 or b: create it with --mapping %s"
               .formatted(isOther ? "file" : "backup", file));
     }
+  }
+
+  /** A field may have gained further subfields. */
+  private boolean haveTheirOptions(Map<String, JsonNode> fields) {
+    return fieldsOf(definition).entrySet().stream()
+        .allMatch(
+            field -> {
+              ObjectNode wanted = field.getValue().deepCopy();
+              if (!(fields.get(field.getKey()) instanceof ObjectNode found)) {
+                return false;
+              }
+              found
+                  .withObjectProperty("fields")
+                  .retain(
+                      wanted
+                          .withObjectProperty("fields")
+                          .propertyStream()
+                          .map(Map.Entry::getKey)
+                          .toList());
+              return found.equals(wanted);
+            });
+  }
+
+  /**
+   * Names what the two say differently, besides their fields and settings.
+   *
+   * @param whole false if only what they hide must agree
+   */
+  private static @Nullable String differingRule(Mapping actual, Mapping wanted, boolean whole) {
+    FieldRules has = actual.rules();
+    FieldRules needs = wanted.rules();
+    if (!Set.copyOf(has.hidden()).equals(Set.copyOf(needs.hidden()))) {
+      return "_source.excludes";
+    }
+    if (!whole) {
+      return null;
+    }
+    if (!Set.copyOf(actual.disabled()).equals(Set.copyOf(wanted.disabled()))) {
+      return "enabled";
+    }
+    if (Stream.of(Set.of(""), has.objects().keySet(), needs.objects().keySet())
+        .flatMap(Set::stream)
+        .map(object -> object.isEmpty() ? "member" : object + ".member")
+        .anyMatch(path -> has.at(path) != needs.at(path))) {
+      return "dynamic";
+    }
+    return has.options().equals(needs.options()) ? null : "dynamic_templates, or another option";
   }
 
   /**
@@ -153,7 +214,13 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, boolea
    */
   private static JsonNode settingsOf(JsonNode definition) {
     return MappingJson.flatSettings(Options.of("mapping", definition).object("settings"))
-        .without(List.of(ReadingSetting.KEY, "mapping.late_fields", "mapping.checked_fields"));
+        .without(
+            List.of(
+                ReadingSetting.KEY,
+                "mapping.added_fields",
+                "mapping.late_fields",
+                "mapping.once_unmapped",
+                "mapping.checked_fields"));
   }
 
   private boolean hasGrownInto(JsonNode actual) {

@@ -39,18 +39,16 @@ public final class VerifyBackupCommand implements Callable<Integer> {
   @Option(
       names = "--save-mapping",
       paramLabel = "FILE",
-      description = "Only write its fields there, for a new cluster's --mapping.")
+      description = "Also write its fields there, for a new cluster's --mapping.")
   @Nullable Path mappingFile;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Backup backup = Backup.open(stores.backupAt(path));
     if (mappingFile != null) {
-      backup.folder().verifyMapping(backup.manifest());
       OperatorFiles.replace(
           mappingFile, backup.manifest().mapping().toPrettyString().getBytes(UTF_8));
-      System.out.println("Its fields are in " + mappingFile + ". Nothing else was checked.");
-      return 0;
+      System.out.println("Its fields are in " + mappingFile + ".");
     }
     var tally = new Tally("read");
     ParallelWork.forEach(

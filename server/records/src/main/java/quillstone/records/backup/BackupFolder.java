@@ -16,6 +16,7 @@ import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
@@ -33,6 +35,10 @@ import quillstone.records.listing.KnownVersions;
 /**
  * The files of one backup, in a folder or a bucket. Each shard has a {@link BundleStream} and a
  * {@link VersionList}. Different shards may be read or written at once.
+ *
+ * <p>Invariant: each attempt at a shard has files of its own, which nothing writes again. Only one
+ * command can add the manifest, and it first makes all that this names durable. So a command that
+ * wakes late can harm no backup.
  */
 public final class BackupFolder {
   private static final String MANIFEST = "backup.json";
@@ -41,7 +47,8 @@ public final class BackupFolder {
   private static final String NOTE = ".done";
   private static final String MAPPING = "mapping.json";
   private static final Pattern OF_A_SHARD =
-      Pattern.compile("shard-[0-9]{5}(\\.done|\\.[0-9a-f]{16}\\.(zst|versions))");
+      Pattern.compile("shard-[0-9]{5}(\\.done|(\\.[0-9a-f]{16})?\\.(zst|versions))");
+  private static final SecureRandom ATTEMPTS = new SecureRandom();
   static final int BUNDLE_WRITES = 1024;
   static final int BUNDLE_BYTES = 1 << 20;
   private static final ObjectMapper JSON =
@@ -93,18 +100,17 @@ public final class BackupFolder {
       int shard, @Nullable Backup base, String subject, @Nullable Origin origin, Source source)
       throws IOException, InterruptedException {
     Instant began = Instant.now();
-    try (BackupStore.Attempt attempt = store.begin(nameOf(shard, null, VERSIONS));
-        VersionList earlier = base == null ? VersionList.empty() : base.versions(shard)) {
-      if (attempt.tag() == null) {
-        // Its files are about to be written over.
-        store.discard(List.of(nameOf(shard, null, NOTE)));
-      }
+    String attempt =
+        store.reserve(nameOf(shard, null, VERSIONS)) && store.reserve(nameOf(shard, null, BUNDLES))
+            ? null
+            : HexFormat.of().toHexDigits(ATTEMPTS.nextLong());
+    try (VersionList earlier = base == null ? VersionList.empty() : base.versions(shard)) {
       var leftOut = new HashSet<String>();
-      Part part = copy(shard, attempt.tag(), earlier, source, leftOut);
+      Part part = copy(shard, attempt, earlier, source, leftOut);
       var note =
           new Note(
               subject, began.toString(), part, origin == null ? null : origin.leavingOut(leftOut));
-      store.replace(nameOf(shard, null, NOTE), JSON.writeValueAsBytes(note));
+      store.replace(nameOf(shard, null, NOTE), CheckedJson.write(note));
       return note;
     }
   }
@@ -156,6 +162,9 @@ public final class BackupFolder {
   public @Nullable Note soundNote(int shard) {
     try {
       ObjectNode json = JSON.readValue(read(nameOf(shard, null, NOTE)), ObjectNode.class);
+      if (CheckedJson.hasChecksum(json)) {
+        CheckedJson.verify(json, NOTE);
+      }
       json.putIfAbsent("origin", json.nullNode());
       json.withObjectProperty("part").putIfAbsent("attempt", json.nullNode());
       Note note = JSON.treeToValue(json, Note.class);
@@ -169,26 +178,59 @@ public final class BackupFolder {
 
   /** Declares the backup complete, once every shard has been written. */
   public void seal(Manifest manifest) throws IOException {
-    var pretty = JSON.writerWithDefaultPrettyPrinter();
-    // A command that wakes after another has completed the backup must not touch its mapping.
-    if (store.prepare().contains(MANIFEST)) {
-      throw new IOException(store + " was completed by another command meanwhile");
+    List<String> present = store.prepare();
+    if (present.contains(MANIFEST)) {
+      var late = new IOException(store + " was completed by another command meanwhile");
+      try {
+        tidy(manifest());
+      } catch (IOException e) {
+        late.addSuppressed(e);
+      }
+      throw late;
     }
-    store.replace(MAPPING, pretty.writeValueAsBytes(manifest.mapping()));
-    store.conclude(MANIFEST, pretty.writeValueAsBytes(manifest));
+    Set<String> files = filesOf(manifest);
+    var missing = new TreeSet<>(files);
+    present.forEach(missing::remove);
+    if (!missing.isEmpty()) {
+      throw new IOException(store.placeOf(missing.first()) + " is missing: give --resume");
+    }
+    store.force(files);
+    store.conclude(MANIFEST, CheckedJson.write(manifest));
+    writeMapping(manifest);
   }
 
-  /** Removes the notes of a backup that this command has sealed, and the attempts that lost. */
+  /** The manifest of a backup whose command died just after it had sealed it, or else null. */
+  public @Nullable Manifest unfinishedSeal() throws IOException {
+    List<String> names = store.prepare();
+    return names.contains(MANIFEST)
+            && !names.contains(MAPPING)
+            && names.contains(nameOf(0, null, NOTE))
+        ? manifest()
+        : null;
+  }
+
+  /** It follows the manifest, so whoever writes it, and however late, it says the same. */
+  public void writeMapping(Manifest sealed) throws IOException {
+    store.replace(
+        MAPPING, JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(sealed.mapping()));
+  }
+
+  /** Removes the notes of a sealed backup, and the attempts that lost. */
   public void tidy(Manifest manifest) throws IOException {
-    var wanted = new HashSet<String>();
-    for (int shard = 0; shard < manifest.shards(); shard++) {
-      String attempt = manifest.parts().get(shard).attempt();
-      wanted.addAll(List.of(nameOf(shard, attempt, BUNDLES), nameOf(shard, attempt, VERSIONS)));
-    }
+    Set<String> wanted = filesOf(manifest);
     store.discard(
         store.prepare().stream()
             .filter(name -> OF_A_SHARD.matcher(name).matches() && !wanted.contains(name))
             .toList());
+  }
+
+  private static Set<String> filesOf(Manifest manifest) {
+    var names = new HashSet<String>();
+    for (int shard = 0; shard < manifest.shards(); shard++) {
+      String attempt = manifest.parts().get(shard).attempt();
+      names.addAll(List.of(nameOf(shard, attempt, BUNDLES), nameOf(shard, attempt, VERSIONS)));
+    }
+    return names;
   }
 
   /** Where the collection's fields are, in the form that a new cluster takes. */
@@ -202,7 +244,7 @@ public final class BackupFolder {
         mapping()
             + " is missing or changed. "
             + MANIFEST
-            + " has what it should hold, under [mapping]";
+            + " has what it should hold, under [mapping], and `verify-backup --save-mapping` writes that to a file";
     try {
       if (JSON.readTree(read(MAPPING)).equals(manifest.mapping())) {
         return;
@@ -222,6 +264,9 @@ public final class BackupFolder {
         throw new IOException(
             "%s is in format %s, and this program reads only formats up to %d"
                 .formatted(file, fields.get("format"), Manifest.FORMAT));
+      }
+      if (format >= Manifest.FORMAT) {
+        CheckedJson.verify((ObjectNode) fields, file);
       }
       if (format < 2) {
         ((ObjectNode) fields).putNull("origin");
@@ -297,7 +342,7 @@ public final class BackupFolder {
         Locale.ROOT, "shard-%05d%s%s", shard, attempt == null ? "" : "." + attempt, ending);
   }
 
-  private static MessageDigest sha256() {
+  static MessageDigest sha256() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

@@ -4,23 +4,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where one backup's files are: a folder, or a prefix in a bucket. Its {@code toString} says where.
  * A file that is missing gives a {@link java.nio.file.NoSuchFileException}. Thread-safe.
  */
 public interface BackupStore {
-  /** One command's turn at writing a shard. */
-  interface Attempt extends Closeable {
-    /**
-     * What the names of its files must have, where nothing keeps other commands out. Null if it has
-     * the shard to itself until it is closed.
-     */
-    @Nullable String tag();
-  }
-
   /** A file that is being written. Closing it gives up whatever is not committed. */
   interface Draft extends Closeable {
     OutputStream stream();
@@ -34,15 +25,18 @@ public interface BackupStore {
 
   InputStream open(String name) throws IOException;
 
-  /** Fails if it can tell that another command is writing this file. */
-  Attempt begin(String name) throws IOException;
+  /** Creates an empty file for this command alone. False if there is one, or it cannot tell. */
+  boolean reserve(String name) throws IOException;
 
   Draft write(String name) throws IOException;
 
   /** Durably sets a small file. A reader finds the old content or the new. */
   void replace(String name, byte[] content) throws IOException;
 
-  /** The same for the file that makes the backup whole, and so names one attempt at each shard. */
+  /** Makes files durable that something else may have put there. */
+  void force(Collection<String> names) throws IOException;
+
+  /** Like {@link #replace}, but it fails if there is such a file, or another command writes one. */
   void conclude(String name, byte[] content) throws IOException;
 
   /** Removes these, and whatever interrupted commands have left that has no name. */

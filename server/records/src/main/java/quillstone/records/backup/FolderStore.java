@@ -1,35 +1,25 @@
 package quillstone.records.backup;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.DurableFiles;
 
-/** A backup in a folder. A lock keeps a second command off a shard, which is written in place. */
+/** A backup in a folder. */
 public record FolderStore(Path folder) implements BackupStore {
-  private record Lock(FileChannel guard) implements Attempt {
-    @Override
-    public @Nullable String tag() {
-      return null;
-    }
-
-    @Override
-    public void close() throws IOException {
-      guard.close();
-    }
-  }
-
   private record InPlace(Path file, OutputStream stream) implements Draft {
     @Override
     public void commit() throws IOException {
@@ -62,16 +52,12 @@ public record FolderStore(Path folder) implements BackupStore {
   }
 
   @Override
-  public Attempt begin(String name) throws IOException {
-    FileChannel guard = FileChannel.open(folder.resolve(name), CREATE, WRITE);
+  public boolean reserve(String name) throws IOException {
     try {
-      if (guard.tryLock() == null) {
-        throw new IOException("another command is writing " + placeOf(name));
-      }
-      return new Lock(guard);
-    } catch (IOException | RuntimeException e) {
-      guard.close();
-      throw e;
+      Files.createFile(folder.resolve(name));
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
     }
   }
 
@@ -87,8 +73,33 @@ public record FolderStore(Path folder) implements BackupStore {
   }
 
   @Override
+  public void force(Collection<String> names) throws IOException {
+    for (String name : names) {
+      try (var file = FileChannel.open(folder.resolve(name), READ)) {
+        file.force(true);
+      }
+    }
+    DurableFiles.syncFolder(folder);
+  }
+
+  /** Not every file system has links, which would need no lock. */
+  @Override
   public void conclude(String name, byte[] content) throws IOException {
-    replace(name, content);
+    Path lock = folder.resolve(name + ".lock");
+    try (var guard = FileChannel.open(lock, CREATE, WRITE)) {
+      if (guard.tryLock() == null) {
+        throw new IOException("another command is writing " + placeOf(name));
+      }
+      boolean first = !Files.exists(folder.resolve(name));
+      if (first) {
+        replace(name, content);
+      }
+      // Whoever locks another file of this name finds the one that is now there.
+      Files.deleteIfExists(lock);
+      if (!first) {
+        throw new IOException(placeOf(name) + " was written by another command meanwhile");
+      }
+    }
   }
 
   @Override

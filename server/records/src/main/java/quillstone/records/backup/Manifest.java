@@ -14,7 +14,7 @@ import quillstone.api.index.IndexJson;
 import quillstone.model.schema.LineageIdentity;
 
 /**
- * The last file that a backup writes. Without it a folder is no backup.
+ * The file that seals a backup. Without it a folder is no backup.
  *
  * @param origin null in format 1
  * @param began every write acknowledged before this time is in the backup
@@ -34,10 +34,8 @@ public record Manifest(
     List<Part> parts,
     @Nullable String index,
     @Nullable Base base) {
-  /** The latest, in which a shard's files are named by their attempt. */
-  public static final int FORMAT = 5;
-
-  private static final int FORMAT_WITHOUT_ATTEMPTS = 4;
+  /** The latest, and the first that has a checksum of its own. */
+  public static final int FORMAT = 6;
 
   /** Until then a cluster had only the index that it was created with. */
   private static final int LAST_FORMAT_OF_SOLE_INDICES = 2;
@@ -46,7 +44,7 @@ public record Manifest(
    * One shard's files. The counts include what an incremental backup leaves to its base.
    *
    * @param versionsSha256 of its {@link VersionList}. Null before format 4
-   * @param attempt see {@link BackupStore.Attempt#tag}
+   * @param attempt what the names of its files have. Null for the first attempt in a folder
    */
   public record Part(
       String sha256,
@@ -60,11 +58,6 @@ public record Manifest(
         throw new IllegalArgumentException("[attempt] is not what a backup gives");
       }
     }
-  }
-
-  /** The earliest that can say all of these, so that an earlier release reads what it can. */
-  public static int formatFor(List<Part> parts) {
-    return parts.stream().anyMatch(part -> part.attempt != null) ? FORMAT : FORMAT_WITHOUT_ATTEMPTS;
   }
 
   /**
@@ -108,6 +101,11 @@ public record Manifest(
           .reduce(vague, LineageIdentity::plus);
     }
     return LineageIdentity.ofBackup(fingerprint()).plus(vague);
+  }
+
+  /** The marks of which a list or a standby must have one. See {@link Origin#relatives}. */
+  public LineageIdentity relatives() {
+    return origin == null || origin.lineage().isEmpty() ? identity() : origin.relatives();
   }
 
   public long total(ToLongFunction<Part> count) {

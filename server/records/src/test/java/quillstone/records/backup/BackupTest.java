@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +136,68 @@ class BackupTest {
         .hasMessageContaining("next/shard-00000.versions is damaged");
   }
 
+  @Test
+  void aCommandThatWakesLateChangesNothingOfASealedBackup() throws Exception {
+    change("filing");
+    var late = new BackupFolder(root.resolve("full"));
+    late.create(/* mayBeBegun= */ false);
+    take("full", null);
+    List<String> sealed = contentsOf("full");
+    change("later");
+
+    BackupFolder.Note note = late.write(0, null, "", null, this::page);
+
+    assertThatThrownBy(() -> late.seal(manifestOf(note, null))).hasMessageContaining("another");
+    assertThatThrownBy(() -> late.store().conclude("backup.json", new byte[1]))
+        .hasMessageContaining("another");
+    assertThat(contentsOf("full")).isEqualTo(sealed);
+    assertThat(root.resolve("full").toFile().list())
+        .containsExactlyInAnyOrder(
+            "backup.json", "mapping.json", "shard-00000.zst", "shard-00000.versions");
+  }
+
+  @Test
+  void everyFileIsForcedBeforeTheSealWhoeverPutItThere() throws Exception {
+    change("filing");
+    var real = new FolderStore(root.resolve("full"));
+    var calls = new ArrayList<String>();
+    InvocationHandler recorder =
+        (_, method, arguments) -> {
+          calls.add(method.getName() + (arguments == null ? "" : arguments[0]));
+          return method.invoke(real, arguments);
+        };
+    Class<?>[] types = {BackupStore.class};
+    var store = (BackupStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, recorder);
+    new BackupFolder(real).create(/* mayBeBegun= */ false);
+    BackupFolder.Note note = new BackupFolder(real).write(0, null, "", null, this::page);
+
+    new BackupFolder(store).seal(manifestOf(note, null));
+
+    assertThat(String.join(" ", calls))
+        .containsPattern("force\\[(shard-00000.(zst|versions)(, )?){2}] concludebackup.json");
+  }
+
+  @Test
+  void noFlippedBitOfTheManifestChangesWhatItSays() throws Exception {
+    change("filing");
+    take("full", null);
+    var folder = new BackupFolder(root.resolve("full"));
+    Manifest sound = folder.manifest();
+    Path file = root.resolve("full/backup.json");
+    byte[] whole = Files.readAllBytes(file);
+
+    for (int bit = 0; bit < whole.length * Byte.SIZE; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(file, damaged);
+      try {
+        assertThat(folder.manifest()).isEqualTo(sound);
+      } catch (IOException refusal) {
+        assertThat(refusal).hasMessageContaining("backup.json");
+      }
+    }
+  }
+
   private List<String> contentsOf(String name) throws Exception {
     Backup backup = Backup.open(root.resolve(name));
     var read = new ArrayList<String>();
@@ -162,18 +228,21 @@ class BackupTest {
     assertThat(folder.soundNote(0)).isEqualTo(note);
     var link =
         base == null ? null : new Manifest.Base("../" + baseName, base.manifest().fingerprint());
-    folder.seal(
-        new Manifest(
-            Manifest.FORMAT,
-            "archive",
-            null,
-            note.began(),
-            1,
-            new ObjectMapper().createObjectNode(),
-            Map.of(),
-            List.of(note.part()),
-            "",
-            link));
+    folder.seal(manifestOf(note, link));
+  }
+
+  private static Manifest manifestOf(BackupFolder.Note note, Manifest.@Nullable Base link) {
+    return new Manifest(
+        Manifest.FORMAT,
+        "archive",
+        null,
+        note.began(),
+        1,
+        new ObjectMapper().createObjectNode(),
+        Map.of(),
+        List.of(note.part()),
+        "",
+        link);
   }
 
   private BackupPage page(String after, KnownVersions known) {

@@ -22,11 +22,17 @@ import java.util.regex.Pattern;
 public final class RoughLink implements AutoCloseable {
   private static final Pattern LENGTH = Pattern.compile("(?i)\r\ncontent-length: *([0-9]+)");
 
+  private static final String PAGE =
+      "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"5f-1a\"\r\nContent-Length: 7\r\n\r\n<html/>";
+
   /** What becomes of a request. */
   public enum Fate {
     PASSES,
     THROTTLED,
     FORBIDDEN,
+    EXPIRED,
+    /** A gateway answers with 200 and a page of its own. */
+    INTERCEPTED,
     /** The store never sees it. */
     DROPPED,
     /** The store does it, and nobody hears of that. */
@@ -83,6 +89,8 @@ public final class RoughLink implements AutoCloseable {
         case DROPPED -> {}
         case THROTTLED -> out.write(refusal(503, "SlowDown", head));
         case FORBIDDEN -> out.write(refusal(403, "AccessDenied", head));
+        case EXPIRED -> out.write(refusal(400, "ExpiredToken", head));
+        case INTERCEPTED -> out.write(PAGE.getBytes(ISO_8859_1));
         default -> pass(head, body, fate, out);
       }
     } catch (IOException _) {
