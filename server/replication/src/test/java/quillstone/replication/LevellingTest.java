@@ -1,5 +1,6 @@
 package quillstone.replication;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
@@ -38,7 +39,7 @@ class LevellingTest {
 
     noCopies.lift();
 
-    assertThat(level()).matches(Levelling::complete).matches(Levelling::exhaustive);
+    assertThat(level()).matches(Levelling::complete);
     assertThat(Action.TAKEDOWN).isIn(trio.heldBy(B, "1").action(), trio.heldBy(C, "1").action());
   }
 
@@ -62,12 +63,30 @@ class LevellingTest {
     Levelling result = level();
 
     assertThat(result.complete()).isTrue();
-    assertThat(result.exhaustive()).isFalse();
     assertThat(result.sources()).map(Levelling.Source::node).containsExactlyInAnyOrder(B, C);
   }
 
+  @Test
+  void hearingAllFailsForASilentReplicaAndNamesIt() {
+    var silence = fabric.drop(any(Request.Level.class).and(sent -> sent.to().equals(A)));
+    assertThat(levelAll()).matches(it -> !it.complete()).returns(List.of(A), Levelling::absent);
+
+    silence.lift();
+    noCopies.lift();
+
+    assertThat(levelAll().complete()).isTrue();
+    assertThat(Action.TAKEDOWN).isIn(trio.heldBy(B, "1").action(), trio.heldBy(C, "1").action());
+  }
+
   private Levelling level() {
-    CompletableFuture<Levelling> result = asking.documents().level(SECONDS.toNanos(10));
+    return await(asking.documents().level(SECONDS.toNanos(10)));
+  }
+
+  private Levelling levelAll() {
+    return await(asking.documents().levelAll(SECONDS.toNanos(10)));
+  }
+
+  private Levelling await(CompletableFuture<Levelling> result) {
     trio.await("the levelling", result::isDone);
     return result.join();
   }

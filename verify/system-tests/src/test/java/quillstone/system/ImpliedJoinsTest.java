@@ -59,6 +59,8 @@ class ImpliedJoinsTest {
 
     assertThat(calls.send("POST /_aliases", move).text())
         .contains("has yet to write its takedowns");
+    assertThat(calls.send("PUT /next?succeeds=filling", "").text())
+        .contains("has yet to write its takedowns");
     assertThat(calls.http().send("PUT", bind + true, "").status()).isEqualTo(200);
     calls.ok("POST /_aliases", move);
   }

@@ -129,6 +129,7 @@ class SwapsTest {
   @Test
   void aWriteThatSatOnAPausedReplicaDuringTheReindexIsCarriedOver() {
     create("p");
+    two.ok("POST /p-1,p-2/_lineage", "");
     load("p", "a", 1);
     lagAllButOne();
     assertThat(one.http().send("PUT", "/p/_doc/a0?timeout=3s", REDACTED).status()).isEqualTo(500);
@@ -150,6 +151,7 @@ class SwapsTest {
   void aWriteThatIsHeldUpAcrossTwoSwapsIsNotAcknowledgedAndLost() throws InterruptedException {
     create("h");
     two.ok("PUT /h-3", "");
+    two.ok("POST /h-1,h-3/_lineage", "");
     load("h", "a", 1);
     reindex("h");
     lagAllButOne();

@@ -125,20 +125,16 @@ final class InheritedFields {
 
   private boolean isLate(CollectionEntry entry, String field) {
     Supplier<Index> index = () -> indices.known().latestOf(entry);
-    // One replica answers a search, and it may lack an earlier write that others have.
-    var level =
-        index
-            .get()
-            .documents()
-            .level(STEP_NANOS)
-            .handle((done, _) -> done != null && done.complete());
-    var values = new StoredValues(index, () -> Long.MAX_VALUE);
-    boolean wasLevel = level.join();
-    boolean late = values.lacksValuesOf(field);
-    if (late || wasLevel) {
-      var _ =
-          indices.access().remap(entry.id(), it -> LateFields.checked(it, field, late), STEP_NANOS);
+    var heard =
+        EveryReplica.hear(
+            entry, index.get().documents(), STEP_NANOS, "has an unindexed value of [" + field + "]");
+    boolean wasHeard = heard.handle((_, failure) -> failure == null).join();
+    boolean late = new StoredValues(index, () -> Long.MAX_VALUE).lacksValuesOf(field);
+    if (!late && !wasHeard) {
+      throw ApiException.of(heard.exceptionNow());
     }
+    var _ =
+        indices.access().remap(entry.id(), it -> LateFields.checked(it, field, late), STEP_NANOS);
     return late;
   }
 

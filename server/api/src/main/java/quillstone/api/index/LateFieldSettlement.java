@@ -36,11 +36,11 @@ public final class LateFieldSettlement {
     for (CollectionEntry entry : changed) {
       try {
         Index index = indices.known().latestOf(entry);
-        // One replica answers a search, and it may lack an earlier write that others have.
+        // One replica answers a search, and any other may have an earlier write.
         if (deadlineNanos - System.nanoTime() > 0
             && !LateFields.of(index.spec().mapping()).equals(LateFields.NONE)
             && seemsEmpty(index, deadlineNanos)
-            && index.documents().level(deadlineNanos - System.nanoTime()).join().complete()
+            && index.documents().levelAll(deadlineNanos - System.nanoTime()).join().complete()
             && seemsEmpty(index, deadlineNanos)) {
           settle(indices, index.entry(), PATIENCE_NANOS).join();
         }

@@ -1,5 +1,7 @@
 package quillstone.api.index;
 
+import java.util.concurrent.CompletionException;
+import quillstone.model.document.Documents;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,9 +29,6 @@ import quillstone.model.schema.Mapping;
 final class NewFieldAliases {
   private static final long RELEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A replica that is only slow may answer the next time. */
-  private static final int LEVELLINGS = 4;
-
   private final Indices indices;
   private final long deadlineNanos;
 
@@ -52,7 +51,7 @@ final class NewFieldAliases {
     doubtful.forEach(
         (entry, names) -> {
           watch(entry, names);
-          level(entry);
+          hearAll(entry);
           names.forEach(name -> requireFree(entry, name));
         });
   }
@@ -90,26 +89,13 @@ final class NewFieldAliases {
     watches.put(entry.id(), own);
   }
 
-  /** One replica answers a search, and any other may have a put that was given up on. */
-  private void level(CollectionEntry entry) {
-    for (int i = 0; i < LEVELLINGS && leftNanos() > 0; i++) {
-      Levelling done =
-          indices
-              .known()
-              .latestOf(entry)
-              .documents()
-              .level(leftNanos())
-              .exceptionally(_ -> null)
-              .join();
-      if (done != null && done.exhaustive()) {
-        return;
-      }
+  private void hearAll(CollectionEntry entry) {
+    Documents documents = indices.known().latestOf(entry).documents();
+    try {
+      EveryReplica.hear(entry, documents, leftNanos(), "stores a value at the alias's name").join();
+    } catch (CompletionException unheard) {
+      throw ApiException.of(unheard);
     }
-    throw new ApiException(
-        503,
-        "unavailable_shards_exception",
-        "a replica of [%s] does not answer, so its documents could not be checked: send the request again once all are up"
-            .formatted(entry.name()));
   }
 
   private void requireFree(CollectionEntry entry, String name) {

@@ -186,12 +186,12 @@ class NewFieldAliasesTest {
     }
 
     @Override
-    public CompletableFuture<Levelling> level(long timeoutNanos) {
+    public CompletableFuture<Levelling> levelAll(long timeoutNanos) {
       if (reachable && stranded) {
         found =
             List.of(new Hit(0, "late", 1, 1, List.of(), SEALED.body(), Map.of(), null, null, null));
       }
-      return completedFuture(new Levelling(List.of(), /* complete= */ true, reachable));
+      return completedFuture(new Levelling(List.of(), /* complete= */ reachable));
     }
 
     @Override

@@ -175,6 +175,7 @@ public sealed interface CollectionCommand {
    * @param separate whether nothing is to be joined
    * @param seen as in {@link JoinAsSeen}
    * @param forced whether a source may be stale for one of the target's names
+   * @param plain see {@link Copy#plain}. It is ignored before feature version 9
    */
   @Tag(9)
   record BeginCopy(
@@ -185,8 +186,22 @@ public sealed interface CollectionCommand {
       Content content,
       boolean separate,
       Map<Integer, Long> seen,
-      @Added(1) boolean forced)
+      @Added(1) boolean forced,
+ @Added(2) boolean plain)
       implements CollectionCommand {
+    /** One that is not known to be plain. */
+    public BeginCopy(
+        List<Integer> sources,
+        int target,
+        Copy.Run run,
+        boolean trims,
+        Content content,
+        boolean separate,
+        Map<Integer, Long> seen,
+        boolean forced) {
+      this(sources, target, run, trims, content, separate, seen, forced, false);
+    }
+
     /** What a collection has. */
     public enum Content {
       @Tag(0)

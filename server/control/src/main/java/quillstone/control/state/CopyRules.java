@@ -128,6 +128,10 @@ final class CopyRules {
             running.unsure |= anyGroup(Stream.of(source), group -> !group.leftOut().isEmpty());
             running.unfinished = with(running.unfinished, begin.run());
             running.trims |= begin.trims();
+            running.plain =
+                begin.plain()
+                    && (known == null || known.plain())
+                    && ledger.featureVersion() >= FeatureVersion.PLAIN_COPIES;
             running.stage = Stage.COPYING;
             running.begun = view;
             running.revision = view;

@@ -75,6 +75,9 @@ public final class FeatureVersion {
   /** From here on a lineage settles without its standbys, and knows whose takedowns it lacks. */
   public static final int COVERAGE = 9;
 
+  /** From here on the record of copies says whether a reindex made up external versions. */
+  public static final int PLAIN_COPIES = 9;
+
   private FeatureVersion() {}
 
   /**

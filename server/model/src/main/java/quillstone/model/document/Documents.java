@@ -42,4 +42,12 @@ public interface Documents {
   default CompletableFuture<Levelling> level(long timeoutNanos) {
     return CompletableFuture.completedFuture(new Levelling(List.of(), /* complete= */ false));
   }
+
+  /**
+   * The same, but complete only once every replica has been heard, and no override has left one
+   * out. Each write from before the collection's present view is then settled, or on no replica.
+   */
+  default CompletableFuture<Levelling> levelAll(long timeoutNanos) {
+    return CompletableFuture.completedFuture(new Levelling(List.of(), /* complete= */ false));
+  }
 }

@@ -27,4 +27,9 @@ public interface ForwardingDocuments extends Documents {
   default CompletableFuture<Levelling> level(long timeoutNanos) {
     return documents().level(timeoutNanos);
   }
+
+  @Override
+  default CompletableFuture<Levelling> levelAll(long timeoutNanos) {
+    return documents().levelAll(timeoutNanos);
+  }
 }

@@ -4,16 +4,15 @@ import java.util.List;
 import quillstone.model.cluster.NodeId;
 
 /**
- * What became of {@link Documents#level}.
+ * What became of {@link Documents#level} or {@link Documents#levelAll}.
  *
  * @param sources the replicas that answered, each in one run of its node
  * @param complete whether all that they held is settled
- * @param exhaustive whether, besides, every replica answered, so that none has a write that may yet
- *     spread
+ * @param absent the nodes that it still waited for when its time was up
  */
-public record Levelling(List<Source> sources, boolean complete, boolean exhaustive) {
+public record Levelling(List<Source> sources, boolean complete, List<NodeId> absent) {
   public Levelling(List<Source> sources, boolean complete) {
-    this(sources, complete, /* exhaustive= */ false);
+    this(sources, complete, List.of());
   }
 
   /** A node, from one start to the next. */

@@ -27,6 +27,8 @@ import quillstone.model.wire.Tag;
  *     random
  * @param preloaded whether the target had documents before the first reindex, which no catch-up has
  *     compared yet
+ * @param plain whether it began with a reindex, and none has given a copy an external
+ *     version that the source lacks. An earlier release kept no record, and so left this false
  */
 public record Copy(
     int source,
@@ -44,7 +46,8 @@ public record Copy(
     List<Run> unfinished,
     @Added(1) boolean trims,
     @Added(2) long inherited,
-    @Added(3) boolean preloaded) {
+    @Added(3) boolean preloaded,
+    @Added(4) boolean plain) {
   /** How far the copy is. */
   public enum Stage {
     /** A reindex is unfinished, so the target may lack anything. */
@@ -110,6 +113,7 @@ public record Copy(
         List.of(),
         false,
         0,
+        false,
         false);
   }
 
@@ -170,7 +174,8 @@ public record Copy(
         List.copyOf(draft.unfinished),
         draft.trims,
         draft.inherited,
-        draft.preloaded);
+        draft.preloaded,
+ draft.plain);
   }
 
   /** A copy's components, while they are being changed. */
@@ -189,6 +194,7 @@ public record Copy(
     public boolean trims;
     public long inherited;
     public boolean preloaded;
+    public boolean plain;
 
     private Draft(Copy original) {
       whole = original.whole;
@@ -205,6 +211,7 @@ public record Copy(
       trims = original.trims;
       inherited = original.inherited;
       preloaded = original.preloaded;
+      plain = original.plain;
     }
 
     /** Takes back whatever a catch-up has shown, or is about to. */

@@ -78,15 +78,35 @@ public record LateFields(
         names.add(name);
       }
     }
-    Stream<String> changed =
-        after.rules().objects().keySet().stream()
-            .filter(object -> onlyStores(before, object) && !onlyStores(after, object));
+    Stream<String> changed = noLongerOnlyStored(before, after);
     return new LateFields(
             names,
             Stream.concat(earlier.onceUnmapped.stream(), changed).distinct().toList(),
             earlier.inherited,
             earlier.checked)
         .storedIn(after);
+  }
+
+  /**
+   * Whether a source that is indexed by the earlier mapping may have a value unindexed for which
+   * the change to the later one has made a record.
+   */
+  public static boolean concern(byte[] source, Mapping before, Mapping after) {
+    return noLongerOnlyStored(before, after).findAny().isPresent()
+        || after.added().stream()
+            .skip(before.added().size())
+            .flatMap(name -> Stream.ofNullable(after.declared(name)))
+            .filter(
+                field ->
+                    couldBeStored(field, before)
+                        || before.declared().stream().anyMatch(it -> it.path().equals(field.path())))
+            .anyMatch(
+                field -> SourceFilter.hasValueAt(field.path(), source, field.nullValue() != null));
+  }
+
+  private static Stream<String> noLongerOnlyStored(Mapping before, Mapping after) {
+    return after.rules().objects().keySet().stream()
+        .filter(object -> onlyStores(before, object) && !onlyStores(after, object));
   }
 
   /**

@@ -81,10 +81,14 @@ public final class SourceFilter {
 
   /** Whether a source has any value but null at or under this path. */
   public static boolean hasValueAt(String path, byte[] source) {
+    return hasValueAt(path, source, /* nullCounts= */ false);
+  }
+
+  static boolean hasValueAt(String path, byte[] source, boolean nullCounts) {
     byte[] part = new SourceFilter(List.of(path), List.of()).apply(source);
     try (JsonParser json = Json.VALIDATED.createParser(part)) {
       for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-        if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+        if (token.isScalarValue() && (nullCounts || token != JsonToken.VALUE_NULL)) {
           return true;
         }
       }

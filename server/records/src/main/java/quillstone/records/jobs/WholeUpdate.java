@@ -1,5 +1,8 @@
 package quillstone.records.jobs;
 
+import quillstone.http.ApiException;
+import quillstone.api.index.EveryReplica;
+import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,6 +24,10 @@ final class WholeUpdate {
   private final JobProgress job;
   private final AtomicBoolean mayEnd;
 
+  /** Whether every replica was heard before the walk. It is done. */
+  private final CompletableFuture<Void> heard;
+
+  /** Before the walk. */
   WholeUpdate(Matches matches, JobProgress job) {
     this.matches = matches;
     this.job = job;
@@ -28,6 +35,16 @@ final class WholeUpdate {
         new AtomicBoolean(
             matches.query() instanceof Query.MatchAll
                 && !LateFields.of(matches.index().spec().mapping()).equals(LateFields.NONE));
+    heard = mayEnd.get() ? hearAll(matches.binding().current()) : CompletableFuture.allOf();
+    var _ = heard.exceptionally(_ -> null).join();
+  }
+
+  private static CompletableFuture<Void> hearAll(Index index) {
+    return EveryReplica.hear(
+        index.entry(),
+        index.documents(),
+        EveryReplica.PATIENCE_NANOS,
+        "lacks the new fields, so the other documents are updated but the fields stay late");
   }
 
   /** A write that beat the job's in a conflict may have stored the old version again. */
@@ -52,9 +69,13 @@ final class WholeUpdate {
         });
   }
 
-  /** Once the walk has met every document. */
+  /** Once the walk has met every document. It throws if an absent replica keeps a field late. */
   void end(Indices indices) {
-    if (mayEnd.get()) {
+    if (heard.isCompletedExceptionally()) {
+      if (!LateFields.of(matches.index().spec().mapping()).names().isEmpty()) {
+        throw ApiException.of(heard.exceptionNow());
+      }
+    } else if (mayEnd.get()) {
       LateFieldSettlement.settle(indices, matches.index().entry(), job.retries().leftNanos())
           .join();
     }

@@ -1,5 +1,6 @@
 package quillstone.records.lineage;
 
+import quillstone.api.index.EveryReplica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
@@ -80,7 +81,11 @@ public record JoinCheck(CollectionService.Means means) {
         return CompletableFuture.failedFuture(new CompletionException(unwritten(source)));
       }
       if (!exposed.isEmpty()) {
-        steps = steps.thenCompose(_ -> walk(source, new Key(source.id(), ""), exposed, isCopy));
+        steps =
+            steps
+                .thenCompose(_ -> anyMayHaveDocuments(exposed))
+                .thenCompose(any -> any ? hearAll(source) : CompletableFuture.allOf())
+                .thenCompose(_ -> walk(source, new Key(source.id(), ""), exposed, isCopy));
       }
     }
     return steps;
@@ -141,6 +146,13 @@ public record JoinCheck(CollectionService.Means means) {
             .map(CollectionEntry::lineage);
     Map<Integer, Long> seen = new TreeMap<>();
     Stream.concat(former, present).forEach(each -> seen.put(each, catalog.revisionOf(each)));
+    // No check could tell which of the new index's later documents those takedowns would remove.
+    for (CollectionEntry member : purpose.restoring() ? List.<CollectionEntry>of() : catalog.entries()) {
+      if (seen.containsKey(member.lineage())
+          && joins.check().isAwaitingTakedowns(member)) {
+        return CompletableFuture.failedFuture(new CompletionException(unwritten(member)));
+      }
+    }
     return joins
         .make(catalog, seen.keySet(), () -> creation.apply(seen))
         .exceptionally(
@@ -151,6 +163,46 @@ public record JoinCheck(CollectionService.Means means) {
                       "give the index another name, or create it without its aliases and add them with POST /_aliases?lineage=separate")
                   : new CompletionException(failure.getCause());
             });
+  }
+
+  private CompletableFuture<Void> hearAll(CollectionEntry source) {
+    return EveryReplica.hear(
+        source,
+        means.documents().apply(source),
+        EveryReplica.PATIENCE_NANOS,
+        "takes down a document of the lineage that this would join it to (if an id means the same in both, POST /A,B/_lineage joins them unchecked)");
+  }
+
+  /** What an empty collection is given from here on counts as put after the join. */
+  private CompletableFuture<Boolean> anyMayHaveDocuments(List<CollectionEntry> holders) {
+    CompletableFuture<Boolean> any = completedFuture(false);
+    for (CollectionEntry holder : holders) {
+      any =
+          any.thenCompose(
+              soFar ->
+                  soFar || isFilling(holder)
+                      ? completedFuture(true)
+                      : mayHaveDocuments(holder, new Key(holder.id(), "")));
+    }
+    return any.exceptionally(_ -> true);
+  }
+
+  private CompletableFuture<Boolean> mayHaveDocuments(CollectionEntry holder, Key after) {
+    return means
+        .listings()
+        .page(Selection.EVERYTHING, after, holder.id() + holder.spec().shardCount())
+        .thenCompose(
+            page -> {
+              boolean any = page.changes().stream().anyMatch(it -> it.action() == Action.PUT);
+              return any || page.next() == null
+                  ? completedFuture(any)
+                  : mayHaveDocuments(holder, page.next());
+            });
+  }
+
+  private boolean isFilling(CollectionEntry holder) {
+    Restoration restoration = means.controllers().state().restorationOf(holder.id());
+    return restoration.running() && restoration.restore() != null;
   }
 
   private CompletableFuture<@Nullable Void> walk(
@@ -259,8 +311,7 @@ public record JoinCheck(CollectionService.Means means) {
 
   /** What it has of those ids that have a document, or may yet get one from its restore. */
   private CompletableFuture<List<Change>> atRiskIn(CollectionEntry holder, List<String> ids) {
-    Restoration restoration = means.controllers().state().restorationOf(holder.id());
-    boolean filling = restoration.running() && restoration.restore() != null;
+    boolean filling = isFilling(holder);
     return read(ids, holder)
         .thenApply(
             found ->

@@ -1,5 +1,7 @@
 package quillstone.records.reindex;
 
+import quillstone.model.schema.CopyRecord;
+import quillstone.api.index.EveryReplica;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -50,6 +52,9 @@ record CatchUp(
           "a shard of [%s] or [%s] has no majority in reach"
               .formatted(rule.source().name(), rule.target().name()));
     }
+    if (!outranksStrandedWrites(rule, collections.catalog().copies())) {
+      hearAll(rule.target());
+    }
     boolean level = level(listings, rule.source().spec());
     walk(rule.source(), rule.target(), toList(edge), whileWatched(edge, rule), rule::explain);
     if (edge.scope() == Scope.MIXED) {
@@ -74,6 +79,7 @@ record CatchUp(
   /** Throws if the home lacks what a client has written to the guest itself. */
   void check(NameGate.Departure departure) {
     CatchUpRule rule = CatchUpRule.of(collections.catalog(), departure.toHome());
+    hearAll(rule.target());
     walk(
         rule.source(),
         rule.target(),
@@ -97,6 +103,27 @@ record CatchUp(
         Listings.Changes.ALL,
         () -> CatchUpRule.sharingNoId(move.name(), to),
         (_, cause) -> String.valueOf(cause.getMessage()));
+  }
+
+  /**
+   * Whether no copy that only an absent replica of the target has can do harm. Each is then of this
+   * source's own version, so the walk writes over it with a later stamp unless it is still right.
+   */
+  static boolean outranksStrandedWrites(CatchUpRule rule, CopyRecord copies) {
+    Copy edge = rule.edge();
+    return rule.carries()
+        && edge.plain()
+        && edge.scope() == Scope.RECENT
+        && copies.into(edge.target()).size() == 1;
+  }
+
+  private void hearAll(CollectionEntry target) {
+    EveryReplica.hear(
+            target,
+            collections.documentsOf(target),
+            patienceNanos,
+            "would bring back an older version of a document")
+        .join();
   }
 
   /** Unless this succeeds, one replica may have a write that spreads only after a walk. */

@@ -200,7 +200,7 @@ record CatchUpRule(
     return Comparison.replacing(edge.source(), original, held);
   }
 
-  private boolean carries() {
+  boolean carries() {
     return edge.whole() && edge.stage() != Stage.CHECKING && edge.stage() != Stage.CHECKED;
   }
 

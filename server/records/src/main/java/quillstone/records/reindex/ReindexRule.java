@@ -28,6 +28,11 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
     EXTERNAL_GTE
   }
 
+  /** Whether each copy gets the source's {@code _version} as an external one. */
+  boolean givesNumbers() {
+    return mode == Mode.EXTERNAL || mode == Mode.EXTERNAL_GTE;
+  }
+
   boolean trims() {
     return kept != null;
   }
@@ -111,8 +116,7 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
 
   /** The write that a client would send for the same. */
   private Write asked(Change original) {
-    boolean versioned = mode == Mode.EXTERNAL || mode == Mode.EXTERNAL_GTE;
-    return Write.copying(original, versioned ? original.version().number() : 0)
+    return Write.copying(original, givesNumbers() ? original.version().number() : 0)
         .onCondition(
             switch (mode) {
               case CREATE -> new Condition.Absent();

@@ -1,5 +1,6 @@
 package quillstone.records.reindex;
 
+import quillstone.api.index.EveryReplica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -174,9 +175,20 @@ public record Swaps(
           catchUp.run(watched.getLast());
           caughtUp.add(watched.getLast());
         }
-      } catch (ApiException | CompletionException | IllegalArgumentException _) {
+      } catch (ApiException | CompletionException | IllegalArgumentException failure) {
+        // Only the wait for one replica must not cost a name its way to the copy.
+        if (EveryReplica.isUnheard(failure) && mayPassNameLater(orphan)) {
+          throw failure;
+        }
         // The deletion needs no copy, and the record will say that this one may lack writes.
       }
+    }
+
+    private boolean mayPassNameLater(Copy orphan) {
+      CollectionEntry source = collections.catalog().ownerOf(orphan.source());
+      return source != null
+          && (!source.aliases().isEmpty()
+              || collections.catalog().copies().swappedAt(source.id()) == 0);
     }
 
     private void watch(Copy edge, Step step) {

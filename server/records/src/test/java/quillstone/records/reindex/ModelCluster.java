@@ -192,7 +192,8 @@ final class ModelCluster {
         texts(target).isEmpty() ? noDocument : BeginCopy.Content.DOCUMENTS,
         false,
         catalog().revisionsOf(Stream.concat(sources.stream(), Stream.of(target)).toList()),
-        forced);
+        forced,
+        /* plain= */ true);
   }
 
   BeginCopy begin(List<Integer> sources, int target, long selection) {

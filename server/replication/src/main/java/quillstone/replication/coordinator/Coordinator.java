@@ -1,5 +1,7 @@
 package quillstone.replication.coordinator;
 
+import static quillstone.control.shards.Group.REPLICAS;
+import static quillstone.control.shards.Group.MAJORITY;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
 import java.util.List;
@@ -128,7 +130,12 @@ public final class Coordinator {
 
       @Override
       public CompletableFuture<Levelling> level(long timeoutNanos) {
-        return Coordinator.this.level(collection, timeoutNanos);
+        return Coordinator.this.level(collection, MAJORITY, timeoutNanos);
+      }
+
+      @Override
+      public CompletableFuture<Levelling> levelAll(long timeoutNanos) {
+        return Coordinator.this.level(collection, REPLICAS, timeoutNanos);
       }
     };
   }
@@ -160,7 +167,7 @@ public final class Coordinator {
         DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline));
   }
 
-  private CompletableFuture<Levelling> level(CollectionEntry collection, long timeoutNanos) {
+  private CompletableFuture<Levelling> level(CollectionEntry collection, int toHear, long timeoutNanos) {
     if (controllers.state().featureVersion() < FeatureVersion.PROVENANCE) {
       // An earlier release cannot be asked, and its jobs must go on during an upgrade.
       return CompletableFuture.completedFuture(new Levelling(List.of(), /* complete= */ true));
@@ -168,7 +175,7 @@ public final class Coordinator {
     return quorums.thenComposeAsync(
         steps -> {
           steps.refresh();
-          return new LevelRound(steps, collection.shards(), timeoutNanos).start();
+          return new LevelRound(steps, collection.shards(), toHear, timeoutNanos).start();
         },
         loop);
   }

@@ -1,5 +1,7 @@
 package quillstone.replication.coordinator;
 
+import java.util.TreeSet;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static quillstone.control.shards.Group.MAJORITY;
 
@@ -40,10 +42,17 @@ final class LevelRound {
   private final CompletableFuture<Levelling> result = new CompletableFuture<>();
   private final Set<Levelling.Source> sources = new LinkedHashSet<>();
   private final Loop.Timer timer;
-  private ShardSet left;
-  private boolean anyUnheard;
+  private final int toHear;
 
-  LevelRound(Quorums quorums, ShardSet shards, long timeoutNanos) {
+  /** If all are to be heard, the nodes whose writes an override has left out, and may take in. */
+  private final Set<NodeId> leftOut = new TreeSet<>();
+
+  private final List<Part> parts = new ArrayList<>();
+  private ShardSet left;
+
+  /** It takes the logs of at least so many replicas of each shard: a majority, or all. */
+  LevelRound(Quorums quorums, ShardSet shards, int toHear, long timeoutNanos) {
+    this.toHear = toHear;
     this.quorums = quorums;
     this.left = shards;
     this.timer = quorums.loop.schedule(timeoutNanos, this::end);
@@ -58,6 +67,10 @@ final class LevelRound {
     for (Group group : quorums.placement.groups().list()) {
       if (group.shards().intersects(shards)) {
         var part = new Part(group, new Scope(group.view(), group.shards().intersect(shards)), goal);
+        parts.add(part);
+        if (toHear > MAJORITY) {
+          leftOut.addAll(group.leftOut());
+        }
         group.members().forEach(part::survey);
       }
     }
@@ -65,8 +78,11 @@ final class LevelRound {
 
   private void end() {
     timer.cancel();
+    var absent = new TreeSet<>(leftOut);
+    parts.stream().filter(Part::isOpen).forEach(part -> absent.addAll(part.awaited()));
     result.complete(
-        new Levelling(List.copyOf(sources), left.isEmpty(), left.isEmpty() && !anyUnheard));
+        new Levelling(
+            List.copyOf(sources), left.isEmpty() && leftOut.isEmpty(), List.copyOf(absent)));
   }
 
   /** The work on one group. */
@@ -96,15 +112,19 @@ final class LevelRound {
               judge(node, moment, FIRST_POLL_NANOS);
             } else if (answered.size() == members.size()) {
               setGoal();
-            } else if (answered.size() == MAJORITY) {
+            } else if (answered.size() == toHear) {
               quorums.loop.schedule(GRACE_NANOS, this::setGoal);
             }
           });
     }
 
+    List<NodeId> awaited() {
+      var done = answered.size() < members.size() ? answered.keySet() : level.keySet();
+      return members.stream().filter(node -> !done.contains(node)).toList();
+    }
+
     private void setGoal() {
       if (goal.equals(Cursors.NONE)) {
-        anyUnheard |= answered.size() < members.size();
         answered.forEach(
             (node, moment) -> {
               goal = goal.raised(node, scope.shards(), moment.logEnd());
@@ -182,6 +202,7 @@ final class LevelRound {
     private void startAgain() {
       if (isOpen()) {
         replaced = true;
+        parts.remove(this);
         begin(scope.shards(), goal);
       }
     }

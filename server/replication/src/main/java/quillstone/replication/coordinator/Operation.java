@@ -1,5 +1,8 @@
 package quillstone.replication.coordinator;
 
+import quillstone.model.document.Condition;
+import quillstone.model.schema.LateFields;
+import quillstone.model.schema.Mapping;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -450,8 +453,10 @@ final class Operation {
       finish(new Refused(Reason.INDEX_CHANGED, "the index has just changed: send it again"));
     } else if (exposed && catalog.ownerOf(key.shard()) == null) {
       finish(new Outcome.Unknown("the index was deleted meanwhile"));
-    } else if (exposed && storesNewAliasName(catalog)) {
-      finish(new Outcome.Unknown("one of its fields is becoming a field alias"));
+    } else if (exposed && storesNewlyMappedValue(catalog)) {
+      finish(new Outcome.Unknown("the mapping of one of its fields has changed meanwhile"));
+    } else if (exposed && isOvertakenCopy(catalog)) {
+      finish(new Outcome.Unknown("an alias change has overtaken the copy"));
     } else if (exposed) {
       for (Copy edge : catalog.copies().from(documentCall.collection().id())) {
         copiedInView = Math.max(copiedInView, edge.revision());
@@ -459,17 +464,33 @@ final class Operation {
     }
   }
 
-  /** If it were sent again, it could arrive after the documents were checked for that name. */
-  private boolean storesNewAliasName(CollectionCatalog catalog) {
+  /** If it were sent again, it could arrive after a catch-up has heard all the replicas. */
+  private boolean isOvertakenCopy(CollectionCatalog catalog) {
+    if (last.write == null || !(last.write.condition() instanceof Condition.Copies copies)) {
+      return false;
+    }
+    CollectionEntry target = documentCall.collection();
+    Copy edge = catalog.copies().edge(copies.source(), target.id());
+    return !catalog.isCurrent(target) && (edge == null || edge.stopped() > target.revision());
+  }
+
+  /**
+   * If it were sent again, it could arrive after the documents were checked for a field alias's
+   * name, or indexed again for a late field.
+   */
+  private boolean storesNewlyMappedValue(CollectionCatalog catalog) {
     CollectionEntry checked = documentCall.collection();
     Write write = last.write;
     if (write == null || write.action() != Action.PUT || catalog.isCurrent(checked)) {
       return false;
     }
-    FieldRules now = requireNonNull(catalog.ownerOf(key.shard())).spec().mapping().rules();
-    return Stream.concat(now.watched().keySet().stream(), now.aliases().keySet().stream())
-        .filter(name -> !checked.spec().mapping().rules().aliases().containsKey(name))
-        .anyMatch(name -> SourceFilter.hasValueAt(name, write.body()));
+    Mapping before = checked.spec().mapping();
+    Mapping now = requireNonNull(catalog.ownerOf(key.shard())).spec().mapping();
+    FieldRules rules = now.rules();
+    return LateFields.concern(write.body(), before, now)
+        || Stream.concat(rules.watched().keySet().stream(), rules.aliases().keySet().stream())
+            .filter(name -> !before.rules().aliases().containsKey(name))
+            .anyMatch(name -> SourceFilter.hasValueAt(name, write.body()));
   }
 
   /**

@@ -412,7 +412,8 @@ final class Responder {
       if (!local.vouched().covers(goal)) {
         urgeFollowers.accept(shards);
       }
-      local.intake.after(local.intake.ticketOfAllShown(), () -> reply(new Reply.Levelled(now())));
+      // A write of an earlier view may still be waiting for a slow disk.
+      local.intake.after(local.intake.ticketOfAllTaken(), () -> reply(new Reply.Levelled(now())));
     }
 
     private void follow(LogPosition after, boolean toRecover) {

@@ -1,0 +1,89 @@
+package quillstone.system;
+
+import quillstone.system.harness.RunningCluster;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.Http;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What waits for a replica that may alone have a write, and what does not. */
+class AbsentReplicaTest {
+  private static final String EXCLUDING =
+      "{'filter':{'bool':{'must_not':{'term':{'sealed':true}}}}}";
+  private static final String SEALED = "{'properties':{'sealed':{'type':'boolean'}}}";
+
+  /** A job that has written says 500 in place of 503. */
+  private static final int JOB_FAILED = 500;
+
+  @TempDir Path folder;
+
+  @Test
+  void onlyDecisionsThatAStrandedWriteCouldUndoWaitForIt()
+      throws IOException, InterruptedException, ExecutionException {
+    try (var cluster = new RunningCluster(folder, 3, 1);
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var calls = new JsonCalls(cluster.http("n2"));
+      copy(calls, "plain", "", "");
+      copy(calls, "numbered", "", ",'version_type':'external'");
+      copy(calls, "partial", ",'query':{'ids':{'values':['1']}}", "");
+      copy(calls, "dropped", "", "");
+      for (String name : List.of("late", "empty")) {
+        calls.ok("PUT /" + name, "{'mappings':{'dynamic':false}}");
+      }
+      calls.ok("PUT /late/_doc/1", "{'sealed':true}");
+      cluster.awaitGreen("n2");
+      List<Callable<Http.Reply>> waiting =
+          List.of(
+              () -> swap(calls, "numbered"),
+              () -> swap(calls, "partial"),
+              () -> calls.send("DELETE /dropped-1", ""),
+              () -> calls.send("POST /late/_update_by_query", ""));
+
+      cluster.pause("n1");
+      try {
+        calls.ok("PUT /late,empty/_mapping", SEALED);
+        for (var refusal : threads.invokeAll(waiting)) {
+          assertThat(refusal.get().status()).as(refusal.get().text()).isIn(503, JOB_FAILED);
+          assertThat(refusal.get().text()).contains("[n1]");
+        }
+        assertThat(calls.send("PUT /late/_alias/open", EXCLUDING).status()).isEqualTo(400);
+        assertThat(calls.send("PUT /empty/_alias/open", EXCLUDING).status()).isEqualTo(400);
+        assertThat(swap(calls, "plain").status()).isEqualTo(200);
+      } finally {
+        cluster.resume("n1");
+      }
+      cluster.awaitGreen("n2");
+
+      for (var answer : threads.invokeAll(waiting)) {
+        assertThat(answer.get().status()).as(answer.get().text()).isEqualTo(200);
+      }
+      calls.ok("PUT /late/_alias/open", EXCLUDING);
+      calls.ok("PUT /dropped-2/_alias/dropped", "");
+    }
+  }
+
+  private static void copy(JsonCalls calls, String alias, String source, String dest) {
+    calls.ok("PUT /%s-1".formatted(alias), "{'aliases':{'%s':{}}}".formatted(alias));
+    calls.ok("PUT /%s-2".formatted(alias), "");
+    calls.ok("PUT /%s/_doc/1".formatted(alias), "{}");
+    calls.ok(
+        "POST /_reindex",
+        "{'source':{'index':'%1$s-1'%2$s},'dest':{'index':'%1$s-2'%3$s}}"
+            .formatted(alias, source, dest));
+  }
+
+  private static Http.Reply swap(JsonCalls calls, String alias) {
+    return calls.send(
+        "POST /_aliases",
+        "{'actions':[{'remove':{'index':'%1$s-1','alias':'%1$s'}},{'add':{'index':'%1$s-2','alias':'%1$s'}}]}"
+            .formatted(alias));
+  }
+}
