@@ -1,5 +1,6 @@
 package quillstone.records.lineage;
 
+import quillstone.control.state.Restore;
 import quillstone.api.index.EveryReplica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -146,10 +147,10 @@ public record JoinCheck(CollectionService.Means means) {
             .map(CollectionEntry::lineage);
     Map<Integer, Long> seen = new TreeMap<>();
     Stream.concat(former, present).forEach(each -> seen.put(each, catalog.revisionOf(each)));
-    // No check could tell which of the new index's later documents those takedowns would remove.
-    for (CollectionEntry member : purpose.restoring() ? List.<CollectionEntry>of() : catalog.entries()) {
-      if (seen.containsKey(member.lineage())
-          && joins.check().isAwaitingTakedowns(member)) {
+    for (CollectionEntry member : catalog.entries()) {
+      if (!purpose.restoring()
+          && seen.containsKey(member.lineage())
+          && joins.check().takesDownUnchecked(member, catalog)) {
         return CompletableFuture.failedFuture(new CompletionException(unwritten(member)));
       }
     }
@@ -334,6 +335,15 @@ public record JoinCheck(CollectionService.Means means) {
   private boolean isAwaitingTakedowns(CollectionEntry member) {
     Restoration restoration = means.controllers().state().restorationOf(member.id());
     return member.isListed() && restoration.restore() != null && restoration.mayLackTakedowns();
+  }
+
+  /**
+   * Whether its restore writes takedowns with no stage, as it does while it has no relative. One
+   * that is on an absent replica alone would remove a newcomer's later document.
+   */
+  private boolean takesDownUnchecked(CollectionEntry member, CollectionCatalog catalog) {
+    Restore restore = means.controllers().state().restorationOf(member.id()).restore();
+    return restore != null && isAwaitingTakedowns(member) && restore.openStageIn(catalog) == null;
   }
 
   private static ApiException unwritten(CollectionEntry member) {

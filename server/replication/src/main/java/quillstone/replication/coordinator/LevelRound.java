@@ -1,5 +1,6 @@
 package quillstone.replication.coordinator;
 
+import java.util.HashSet;
 import java.util.TreeSet;
 import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -48,6 +49,7 @@ final class LevelRound {
   private final Set<NodeId> leftOut = new TreeSet<>();
 
   private final List<Part> parts = new ArrayList<>();
+  private final Set<NodeId> everAnswered = new HashSet<>();
   private ShardSet left;
 
   /** It takes the logs of at least so many replicas of each shard: a majority, or all. */
@@ -108,6 +110,7 @@ final class LevelRound {
           node,
           moment -> {
             answered.put(node, moment);
+            everAnswered.add(node);
             if (!goal.equals(Cursors.NONE)) {
               judge(node, moment, FIRST_POLL_NANOS);
             } else if (answered.size() == members.size()) {
@@ -119,7 +122,7 @@ final class LevelRound {
     }
 
     List<NodeId> awaited() {
-      var done = answered.size() < members.size() ? answered.keySet() : level.keySet();
+      var done = everAnswered.containsAll(members) ? level.keySet() : everAnswered;
       return members.stream().filter(node -> !done.contains(node)).toList();
     }
 
