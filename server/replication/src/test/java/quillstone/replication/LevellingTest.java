@@ -1,6 +1,5 @@
 package quillstone.replication;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
@@ -10,6 +9,7 @@ import static quillstone.replication.Trio.any;
 import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.takedown;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

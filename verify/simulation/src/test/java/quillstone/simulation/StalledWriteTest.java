@@ -1,11 +1,5 @@
 package quillstone.simulation;
 
-import quillstone.model.document.Version;
-import quillstone.model.document.Condition;
-import quillstone.control.state.CollectionCommand.AdvanceCopy;
-import quillstone.control.state.CollectionCommand;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,15 +9,21 @@ import static quillstone.simulation.Script.carrying;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
 import quillstone.model.document.Action;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;

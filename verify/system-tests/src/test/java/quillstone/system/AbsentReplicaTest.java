@@ -1,8 +1,5 @@
 package quillstone.system;
 
-import quillstone.system.harness.RunningCluster;
-import quillstone.system.harness.JsonCalls;
-import quillstone.system.harness.Http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +10,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.RunningCluster;
 
 /** What waits for a replica that may alone have a write, and what does not. */
 class AbsentReplicaTest {
@@ -54,8 +54,8 @@ class AbsentReplicaTest {
           assertThat(refusal.get().status()).as(refusal.get().text()).isIn(503, JOB_FAILED);
           assertThat(refusal.get().text()).contains("[n1]");
         }
-        assertThat(calls.send("PUT /late/_alias/open", EXCLUDING).status()).isEqualTo(400);
-        assertThat(calls.send("PUT /empty/_alias/open", EXCLUDING).status()).isEqualTo(400);
+        assertThat(searchThroughFilter(calls, "late")).isEqualTo(400);
+        assertThat(searchThroughFilter(calls, "empty")).isEqualTo(400);
         assertThat(swap(calls, "plain").status()).isEqualTo(200);
       } finally {
         cluster.resume("n1");
@@ -65,9 +65,14 @@ class AbsentReplicaTest {
       for (var answer : threads.invokeAll(waiting)) {
         assertThat(answer.get().status()).as(answer.get().text()).isEqualTo(200);
       }
-      calls.ok("PUT /late/_alias/open", EXCLUDING);
+      assertThat(searchThroughFilter(calls, "late")).isEqualTo(200);
       calls.ok("PUT /dropped-2/_alias/dropped", "");
     }
+  }
+
+  private static int searchThroughFilter(JsonCalls calls, String index) {
+    int added = calls.send("PUT /%1$s/_alias/%1$s-open".formatted(index), EXCLUDING).status();
+    return added == 200 ? calls.http().get("/" + index + "-open/_search").status() : added;
   }
 
   private static void copy(JsonCalls calls, String alias, String source, String dest) {

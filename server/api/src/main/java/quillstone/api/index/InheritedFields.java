@@ -127,7 +127,10 @@ final class InheritedFields {
     Supplier<Index> index = () -> indices.known().latestOf(entry);
     var heard =
         EveryReplica.hear(
-            entry, index.get().documents(), STEP_NANOS, "has an unindexed value of [" + field + "]");
+            entry,
+            index.get().documents(),
+            STEP_NANOS,
+            "has an unindexed value of [" + field + "]");
     boolean wasHeard = heard.handle((_, failure) -> failure == null).join();
     boolean late = new StoredValues(index, () -> Long.MAX_VALUE).lacksValuesOf(field);
     if (!late && !wasHeard) {

@@ -1,18 +1,17 @@
 package quillstone.api.index;
 
-import java.util.concurrent.CompletionException;
-import quillstone.model.document.Documents;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import quillstone.http.ApiException;
-import quillstone.model.document.Levelling;
+import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.LateFields;

@@ -187,7 +187,7 @@ public sealed interface CollectionCommand {
       boolean separate,
       Map<Integer, Long> seen,
       @Added(1) boolean forced,
- @Added(2) boolean plain)
+      @Added(2) boolean plain)
       implements CollectionCommand {
     /** One that is not known to be plain. */
     public BeginCopy(

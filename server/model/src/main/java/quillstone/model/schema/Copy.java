@@ -27,8 +27,8 @@ import quillstone.model.wire.Tag;
  *     random
  * @param preloaded whether the target had documents before the first reindex, which no catch-up has
  *     compared yet
- * @param plain whether it began with a reindex, and none has given a copy an external
- *     version that the source lacks. An earlier release kept no record, and so left this false
+ * @param plain whether it began with a reindex, and none has given a copy an external version that
+ *     the source lacks. An earlier release kept no record, and so left this false
  */
 public record Copy(
     int source,
@@ -175,7 +175,7 @@ public record Copy(
         draft.trims,
         draft.inherited,
         draft.preloaded,
- draft.plain);
+        draft.plain);
   }
 
   /** A copy's components, while they are being changed. */

@@ -99,7 +99,8 @@ public record LateFields(
             .filter(
                 field ->
                     couldBeStored(field, before)
-                        || before.declared().stream().anyMatch(it -> it.path().equals(field.path())))
+                        || before.declared().stream()
+                            .anyMatch(it -> it.path().equals(field.path())))
             .anyMatch(
                 field -> SourceFilter.hasValueAt(field.path(), source, field.nullValue() != null));
   }

@@ -1,14 +1,14 @@
 package quillstone.records.jobs;
 
-import quillstone.http.ApiException;
-import quillstone.api.index.EveryReplica;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import quillstone.api.index.EveryReplica;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.api.index.LateFieldSettlement;
+import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;

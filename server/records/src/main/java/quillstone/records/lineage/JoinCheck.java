@@ -1,7 +1,5 @@
 package quillstone.records.lineage;
 
-import quillstone.control.state.Restore;
-import quillstone.api.index.EveryReplica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Collection;
@@ -18,7 +16,9 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.EveryReplica;
 import quillstone.control.state.Restoration;
+import quillstone.control.state.Restore;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;

@@ -1,12 +1,11 @@
 package quillstone.records.reindex;
 
-import quillstone.model.schema.CopyRecord;
-import quillstone.api.index.EveryReplica;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import quillstone.api.index.EveryReplica;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
@@ -17,6 +16,7 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.Copy.Scope;
+import quillstone.model.schema.CopyRecord;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.jobs.IndexBinding;
 import quillstone.records.jobs.JobProgress;

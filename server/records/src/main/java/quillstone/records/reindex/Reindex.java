@@ -80,7 +80,7 @@ record Reindex(
                   catalog.revisionsOf(
                       asked.bindings().stream().map(each -> each.current().entry().id()).toList()),
                   asked.forced(),
- !asked.rule().givesNumbers());
+                  !asked.rule().givesNumbers());
           Set<Integer> joined = asked.separate() ? Set.of() : begin.seen().keySet();
           checkAndGive(collections, catalog, joined, begin, requester);
           return new Reindex(collections, listings, asked, begin, new AtomicBoolean());

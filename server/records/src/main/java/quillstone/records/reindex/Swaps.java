@@ -1,6 +1,5 @@
 package quillstone.records.reindex;
 
-import quillstone.api.index.EveryReplica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import quillstone.api.index.AliasApi;
 import quillstone.api.index.AliasApi.Lacking;
+import quillstone.api.index.EveryReplica;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;

@@ -1,7 +1,8 @@
 package quillstone.replication.coordinator;
 
-import static quillstone.control.shards.Group.REPLICAS;
 import static quillstone.control.shards.Group.MAJORITY;
+import static quillstone.control.shards.Group.REPLICAS;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
 import java.util.List;
@@ -167,7 +168,8 @@ public final class Coordinator {
         DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline));
   }
 
-  private CompletableFuture<Levelling> level(CollectionEntry collection, int toHear, long timeoutNanos) {
+  private CompletableFuture<Levelling> level(
+      CollectionEntry collection, int toHear, long timeoutNanos) {
     if (controllers.state().featureVersion() < FeatureVersion.PROVENANCE) {
       // An earlier release cannot be asked, and its jobs must go on during an upgrade.
       return CompletableFuture.completedFuture(new Levelling(List.of(), /* complete= */ true));

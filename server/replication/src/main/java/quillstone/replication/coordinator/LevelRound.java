@@ -1,16 +1,16 @@
 package quillstone.replication.coordinator;
 
-import java.util.HashSet;
-import java.util.TreeSet;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static quillstone.control.shards.Group.MAJORITY;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.control.shards.Group;

@@ -1,8 +1,5 @@
 package quillstone.replication.coordinator;
 
-import quillstone.model.document.Condition;
-import quillstone.model.schema.LateFields;
-import quillstone.model.schema.Mapping;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
@@ -25,6 +23,8 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.FieldRules;
+import quillstone.model.schema.LateFields;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.replication.message.Request.Intent;
 
