@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import quillstone.control.log.Memory;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -303,9 +304,14 @@ public final class ControlClient implements Controllers {
     return link.controllers();
   }
 
-  /** Looks for the controllers among these too, until their leader has been heard. */
-  public void refer(List<NodeId> controllers) {
-    loop.execute(() -> link.refer(controllers));
+  /** The voters, and any other node that may be or become one, as far as this node knows. */
+  public List<NodeId> possibleControllers() {
+    return link.addressed();
+  }
+
+  /** Looks for the controllers among these too, until this node has a state. */
+  public void remember(List<NodeId> controllers) {
+    loop.execute(() -> link.remember(controllers));
   }
 
   /**
@@ -418,9 +424,16 @@ public final class ControlClient implements Controllers {
     if (joined.isCompletedExceptionally()) {
       return;
     }
+    link.toAll(heartbeat());
+    keepCatalog();
+    memory.keep(copy.memory(), this::joinIfListed);
+    beats++;
+    loop.schedule(nanosUntilNextBeat(), this::beat);
+  }
+
+  private Request heartbeat() {
     KeptState kept = catalogFile.storedOf(memory.cluster());
-    link.toAll(
-        new Request.Heartbeat(
+    return new Request.Heartbeat(
             self,
             memory.latest(copy.memory()),
             copy.memory().position(),
@@ -433,11 +446,7 @@ public final class ControlClient implements Controllers {
             unreached,
             heapBytes,
             kept == null ? null : kept.stamp(),
-            sampleVitals()));
-    keepCatalog();
-    memory.keep(copy.memory(), this::joinIfListed);
-    beats++;
-    loop.schedule(nanosUntilNextBeat(), this::beat);
+            sampleVitals());
   }
 
   private @Nullable Vitals sampleVitals() {
@@ -454,7 +463,7 @@ public final class ControlClient implements Controllers {
 
   private void recollect(NodeId controller) {
     KeptState kept = catalogFile.storedOf(memory.cluster());
-    if (kept != null && isController(controller)) {
+    if (kept != null && link.addressed().contains(controller)) {
       link.to(controller, new Request.Recollection(kept));
     }
   }
@@ -482,7 +491,21 @@ public final class ControlClient implements Controllers {
   }
 
   private void receive(NodeId from, Reply reply) {
-    if (!voided && voidsState(reply)) {
+    Memory asOf = asOf(reply);
+    Memory own = memory.latest(copy.memory());
+    if (asOf != null && asOf.cluster() == own.cluster()) {
+      if (asOf.position().era() < own.position().era()) {
+        // Invariant: nothing counts that comes from controllers whose loss was accepted.
+        if (reply instanceof Reply.Referral) {
+          link.to(from, heartbeat()); // It shows them the later era, and they stand down.
+        }
+        return;
+      }
+      if (asOf.position().era() > own.position().era()) {
+        memory.note(asOf);
+      }
+    }
+    if (!voided && asOf != null && copy.isVoidedBy(asOf)) {
       voided = true;
       stopAfterLoss();
     }
@@ -491,7 +514,7 @@ public final class ControlClient implements Controllers {
     }
     switch (reply) {
       case Reply.Recall _ -> recollect(from);
-      case Reply.Referral(List<Member> controllers) -> referred(controllers);
+      case Reply.Referral referral -> referred(referral.controllers());
       case Reply.Update update -> updated(from, update);
       case Reply.Reading reading -> reads.answered(from, reading);
       case Reply.Outcome outcome -> submissions.answered(outcome);
@@ -514,9 +537,13 @@ public final class ControlClient implements Controllers {
     reads.finishThoseReached();
   }
 
-  private boolean voidsState(Reply reply) {
+  /** Where the sender of a reply stands, if it says. */
+  private static @Nullable Memory asOf(Reply reply) {
+    if (reply instanceof Reply.Referral referral) {
+      return referral.asOf();
+    }
     Delta delta = deltaOf(reply);
-    return delta != null && copy.isVoidedBy(delta);
+    return delta == null ? null : new Memory(delta.cluster(), delta.position());
   }
 
   private static @Nullable Delta deltaOf(Reply reply) {

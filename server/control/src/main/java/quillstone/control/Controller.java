@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import quillstone.control.log.Memory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -71,6 +72,8 @@ public final class Controller {
   /** The controllers by this node's own state, or none while they are the founders. */
   private List<Member> latestKnown = List.of();
 
+  private Memory latestKnownAsOf = Memory.BLANK;
+
   private Controller(
       Loop loop,
       Network network,
@@ -127,6 +130,9 @@ public final class Controller {
    */
   public void follow(ClusterState state) {
     latestKnown = state.changedControllers();
+    latestKnownAsOf = new Memory(state.cluster(), state.position());
+    // A former voter gets no heartbeat, not even its own node's, and may hold a log that was lost.
+    consensus.witness(self, latestKnownAsOf);
     if (!latestKnown.isEmpty()) {
       consensus.suggest(latestKnown.stream().map(Member::id).toList());
     }
@@ -136,16 +142,21 @@ public final class Controller {
     return !latestKnown.isEmpty() && latestKnown.stream().noneMatch(it -> it.id().equals(self));
   }
 
-  /** A node that has been away may know none of the present controllers, and so call none. */
+  /**
+   * A node that has been away may know none of the present controllers, and so call none. After a
+   * loss, that may be so even if they are the founders again.
+   */
   private void referTheSilent(Ledger ledger) {
     ControllerSet set = ledger.controllers();
-    if (set != null && ticksWithLedger % TICKS_PER_REFERRAL == 0) {
+    boolean mayHaveChanged = set != null || ledger.groups().followAcceptedLoss();
+    if (mayHaveChanged && ticksWithLedger % TICKS_PER_REFERRAL == 0) {
       var referral =
           new Reply.Referral(
-              set.involved().stream()
+              (set == null ? group.voters() : set.involved()).stream()
                   .flatMap(node -> Stream.ofNullable(ledger.roster().get(node)))
                   .map(Ledger.Enrolment::member)
-                  .toList());
+                  .toList(),
+              new Memory(ledger.cluster(), publisher.position()));
       var silent = new TreeSet<>(ledger.roster().keySet());
       attendance.alive().forEach(member -> silent.remove(member.id()));
       silent.forEach(node -> replies.send(node, referral));
@@ -228,7 +239,7 @@ public final class Controller {
     boolean leading = leads();
     Ledger ledger = publisher.ledger();
     if (!leading && !latestKnown.isEmpty() && heartbeat.known().equals(Position.START)) {
-      replies.send(from, new Reply.Referral(latestKnown));
+      replies.send(from, new Reply.Referral(latestKnown, latestKnownAsOf));
     }
     long cluster = ledger == null ? 0 : ledger.cluster();
     if (heartbeat.memory().cluster() != 0 && heartbeat.memory().cluster() != cluster) {

@@ -86,12 +86,13 @@ final class Membership {
             loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
     wiring.accept(client);
     moved.changed().forEach(machine.tcp()::learn);
-    client.refer(List.copyOf(moved.changed().keySet()));
+    client.remember(List.copyOf(moved.changed().keySet()));
     client.onStrangeController(
         member -> machine.tcp().learn(member.id(), Address.parse(member.address())));
     client.useFolder(machine.folder().number());
     client.reportHeap(Runtime.getRuntime().maxMemory());
     TcpNetwork tcp = machine.tcp();
+    tcp.followControllers(client::controllers, client::possibleControllers);
     client.watch(
         loop,
         new AddressWatcher(
@@ -148,7 +149,6 @@ final class Membership {
         controllers = state.controllers();
         known = state.members();
         known.forEach(member -> tcp.learn(member.id(), Address.parse(member.address())));
-        tcp.learnControllers(controllers == null ? List.of() : controllers.involved());
         onChange.accept(state);
       }
     }

@@ -61,6 +61,7 @@ public final class Node {
 
     var vitals = new VitalsProbe(machine.folder().device());
     ControlClient control = Membership.start(config, machine, controlLoop, vitals);
+    protection.follow(control);
     // Without this, its heartbeat would make health green while it takes no requests.
     var starting =
         new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
@@ -83,7 +84,6 @@ public final class Node {
             ? warmUp(config.self(), machine.cores())
             : CompletableFuture.completedFuture(null);
     ClusterState joined = Membership.awaitJoined(control, machine);
-    protection.joined(control);
     http.belongTo(ClusterIds.textOf(joined.cluster()));
     http.showAnswersTo(() -> AllowedOrigins.of(new Parameters(control.state().settings())));
     CollectionSpec collection = joined.founding();

@@ -1,5 +1,6 @@
 package quillstone.node;
 
+import java.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ import quillstone.transport.net.LinkSecurity;
 final class Protection {
   private final NodeConfig config;
   private final @Nullable NodeCredentials credentials;
-  private volatile Supplier<List<Member>> members = List::of;
+  private volatile Supplier<List<NodeId>> peers = List::of;
 
   private volatile Supplier<List<NodeId>> controllers;
 
@@ -54,7 +55,7 @@ final class Protection {
             machine.network(),
             machine.disk(machine.folder().keys()),
             () -> controllers.get(),
-            () -> members.get().stream().map(Member::id).sorted().toList()));
+            () -> peers.get()));
   }
 
   List<HealthProblem> problems() {
@@ -63,10 +64,18 @@ final class Protection {
         : credentials.certificateFault().map(HealthProblem::yellow).stream().toList();
   }
 
-  /** From now on revocations can spread among the members while the controllers are away. */
-  void joined(ControlClient control) {
-    members = () -> control.state().members();
+  /**
+   * From now on revocations come from the controllers that the client knows. While those are away,
+   * they come from the members, and before the join from any node that may be a controller.
+   */
+  void follow(ControlClient control) {
+    NodeId self = config.self().id();
     controllers = control::controllers;
+    peers =
+        () ->
+            control.joined().state() == Future.State.SUCCESS
+                ? control.state().members().stream().map(Member::id).sorted().toList()
+                : control.possibleControllers().stream().filter(it -> !it.equals(self)).toList();
   }
 
   private static void requireLoopbackOrConsent(NodeConfig config) {

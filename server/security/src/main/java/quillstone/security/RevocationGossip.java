@@ -81,7 +81,7 @@ final class RevocationGossip {
   /**
    * Starts to learn.
    *
-   * @param members in an order that all nodes share, and empty until this one has joined
+   * @param members in an order that all nodes share. Until this one has joined, a few other nodes
    * @param listed the revocations in this node's own list of keys
    */
   static RevocationGossip start(
@@ -158,6 +158,9 @@ final class RevocationGossip {
       // The 1st, 2nd, 4th and so on after this node: few connections, and news needs few hops.
       List<NodeId> ring = members.get();
       int own = ring.indexOf(self);
+      if (own < 0) {
+        asked.addAll(ring);
+      }
       for (int step = 1; step < ring.size(); step *= 2) {
         asked.add(ring.get((own + step) % ring.size()));
       }

@@ -42,6 +42,9 @@ import quillstone.model.runtime.Network;
  * and accepts a loss only with a majority at hand, of which none has a leader or hears the rest.
  * That withholds no remedy, since a minority could not go on in any case.
  *
+ * <p>A node that remembers a later era shows that an operator has had other controllers go on
+ * without this log. Its admission then ends, however long it has served.
+ *
  * <p>Owned by the controller's loop. Any thread may call {@link #floor}, {@link #admitted} and
  * {@link #othersHold}.
  */
@@ -242,9 +245,31 @@ public final class Readmission {
     if (others.contains(node)) {
       contactNanos.put(node, loop.nanos());
     }
+    if (admitted && isOfLaterEra(memory)) {
+      standDown();
+    }
     if (!admitted && memory.cluster() != 0 && remembered.size() < MAX_CLUSTERS) {
       remembered.merge(memory.cluster(), memory.position(), Position::max);
     }
+  }
+
+  private boolean isOfLaterEra(Memory memory) {
+    Floor known = floor;
+    long era = memory.position().era();
+    Log own = known == null || era <= Position.eraOf(known.term()) ? null : log.get();
+    return own != null && own.cluster() == memory.cluster() && era > Position.eraOf(own.term());
+  }
+
+  /** Asks again, as after a start. The log stays open, and the floor rises to what is remembered. */
+  private void standDown() {
+    admitted = false;
+    lossAccepted = false;
+    heard.clear();
+    nonce = loop.random().nextLong();
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = loop.schedule(0, this::ask);
   }
 
   /** Goes on from the best log among those that answer, in a new era. It needs one such log. */

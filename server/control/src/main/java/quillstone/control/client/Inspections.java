@@ -138,6 +138,10 @@ public final class Inspections {
                   orders.put(
                       node,
                       new Request.AcceptLoss(number, answer.stampNanos(), clockMillis, without)));
+          if (link.controllers().stream().anyMatch(orders::containsKey)) {
+            // An earlier set may be up as well, and the two must not both go on.
+            orders.keySet().retainAll(link.controllers());
+          }
           var order =
               new Pending(number, orders, Awaited.ALL, new TreeMap<>(), new CompletableFuture<>());
           loop.when(
@@ -168,7 +172,7 @@ public final class Inspections {
       long timeoutNanos) {
     long number = link.nextNumber();
     var questions = new LinkedHashMap<NodeId, Request>();
-    link.controllers().forEach(node -> questions.put(node, new Request.Inspect(number, mayReuse)));
+    link.candidates().forEach(node -> questions.put(node, new Request.Inspect(number, mayReuse)));
     var inspection = new Pending(number, questions, awaited, new TreeMap<>(), result);
     start(inspection, timeoutNanos);
     return inspection;

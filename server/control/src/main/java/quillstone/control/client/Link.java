@@ -12,7 +12,10 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 
-/** The way to the controllers. */
+/**
+ * The way to the controllers, and the node's one idea of who they are: those of its state, and
+ * until it has one, those that it was referred to, or remembers, or was given.
+ */
 public final class Link {
   private final Loop loop;
   private final NodeId self;
@@ -24,10 +27,9 @@ public final class Link {
 
   private @Nullable ControllerSet set;
   private boolean hasState;
+  private List<NodeId> remembered = List.of();
   private List<NodeId> referred = List.of();
-
-  /** The voters, and any that may be or become so. */
-  private List<NodeId> addressed;
+  private volatile List<NodeId> addressed;
 
   private @Nullable NodeId leader;
   private long lastNumber;
@@ -51,18 +53,30 @@ public final class Link {
     }
   }
 
+  /** Takes those that the node stored before it started. They count until it has a state. */
+  public void remember(List<NodeId> stored) {
+    remembered = stored;
+    readdress();
+  }
+
   /** Sends to these as well, in place of any that were named before. */
   public void refer(List<NodeId> named) {
     if (!named.equals(referred)) {
       referred = named;
-      voters = hasState || named.isEmpty() ? voters : named;
       readdress();
     }
   }
 
   private void readdress() {
+    if (!hasState) {
+      voters = !referred.isEmpty() ? referred : !remembered.isEmpty() ? remembered : configured;
+    }
     addressed =
-        Stream.concat((set == null ? configured : set.involved()).stream(), referred.stream())
+        Stream.of(
+                set == null ? configured : set.involved(),
+                hasState ? List.<NodeId>of() : remembered,
+                referred)
+            .flatMap(List::stream)
             .distinct()
             .toList();
   }
@@ -104,6 +118,19 @@ public final class Link {
   /** The voters. It is the same instance until they may have changed. Any thread may call it. */
   public List<NodeId> controllers() {
     return voters;
+  }
+
+  /** The voters, and any that may be or become so. Any thread may call it. */
+  public List<NodeId> addressed() {
+    return addressed;
+  }
+
+  /**
+   * Those that may speak for the cluster. A node with no state cannot tell: the controllers may
+   * have gone back to a copy from before the change that it remembers.
+   */
+  public List<NodeId> candidates() {
+    return hasState ? voters : addressed;
   }
 
   /** As the node's settings name them. */

@@ -83,18 +83,18 @@ public final class LocalCopy {
     }
   }
 
-  /** Whether the delta shows that an operator has accepted a loss since this state was given. */
-  public boolean isVoidedBy(Delta delta) {
+  /** Whether the news shows that an operator has accepted a loss since this state was given. */
+  public boolean isVoidedBy(Memory news) {
     return state != null
-        && delta.cluster() == memory.cluster()
-        && delta.position().era() > state().position().era();
+        && news.cluster() == memory.cluster()
+        && news.position().era() > state().position().era();
   }
 
   private boolean fits(ClusterState held, Delta delta) {
     if (delta.cluster() != memory.cluster()) {
       return false;
     }
-    if (isVoidedBy(delta)) {
+    if (isVoidedBy(new Memory(delta.cluster(), delta.position()))) {
       throw new IllegalStateException("a state from before an accepted loss cannot be advanced");
     }
     // The controllers may still know this node by the roles that it had before a restart.

@@ -31,12 +31,19 @@ public final class MemoryFile {
   private final Loop loop;
   private final Disk disk;
   private Memory stored = Memory.BLANK;
+
+  /** The latest that a controller has told of, though the node may hold no state of it. */
+  private Memory told = Memory.BLANK;
+
   private boolean loaded;
   private boolean writing;
+  private long restUntilNanos;
+  private long eraOfLastWrite;
 
   public MemoryFile(Loop loop, Disk disk) {
     this.loop = loop;
     this.disk = disk;
+    restUntilNanos = loop.nanos();
   }
 
   public static Path in(Path folder) {
@@ -84,16 +91,32 @@ public final class MemoryFile {
     return loaded && (!hasCluster() || stored.cluster() == cluster);
   }
 
-  /** The later of what is stored and what is given. */
-  public Memory latest(Memory current) {
-    return current.position().reaches(stored.position()) ? current : stored;
+  /** Notes a position of this cluster that the node has heard of. */
+  public void note(Memory heard) {
+    told = later(heard, told);
   }
 
-  /** Stores a later memory, unless a write is under way or was made a moment ago. */
-  public void keep(Memory current, Runnable onStored) {
-    if (writing || stored.position().reaches(current.position())) {
+  /** The latest of what is stored, what was noted and what is given. */
+  public Memory latest(Memory current) {
+    return later(current, later(told, stored));
+  }
+
+  private static Memory later(Memory one, Memory other) {
+    return one.position().reaches(other.position()) ? one : other;
+  }
+
+  /**
+   * Stores a later memory, unless a write is under way or was made a moment ago. A new era does not
+   * wait for that, since the node is about to stop.
+   */
+  public void keep(Memory held, Runnable onStored) {
+    Memory current = latest(held);
+    boolean rests =
+        loop.nanos() - restUntilNanos < 0 && current.position().era() == eraOfLastWrite;
+    if (writing || rests || stored.position().reaches(current.position())) {
       return;
     }
+    eraOfLastWrite = current.position().era();
     writing = true;
     loop.when(
         disk.replace(NAME, FORMAT.encode(current)),
@@ -109,7 +132,8 @@ public final class MemoryFile {
   }
 
   private void rest() {
-    loop.schedule(PERIOD_NANOS, () -> writing = false);
+    writing = false;
+    restUntilNanos = loop.nanos() + PERIOD_NANOS;
   }
 
   private void parse(byte[] bytes, Runnable onLoaded, Consumer<Throwable> onRefusal) {

@@ -1,5 +1,6 @@
 package quillstone.control.wire;
 
+import quillstone.control.log.Memory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Standing;
@@ -57,7 +58,11 @@ public sealed interface Reply {
   @Tag(10)
   record Recall() implements Reply {}
 
-  /** Names the controllers to a node that may know only former ones. No read goes by it. */
+  /**
+   * Names the controllers to a node that may know only former ones. No read goes by it.
+   *
+   * @param asOf where the sender's knowledge stands, or null from a release that does not say
+   */
   @Tag(11)
-  record Referral(List<Member> controllers) implements Reply {}
+  record Referral(List<Member> controllers, @Added(1) @Nullable Memory asOf) implements Reply {}
 }

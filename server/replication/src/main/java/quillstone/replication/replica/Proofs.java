@@ -1,5 +1,7 @@
 package quillstone.replication.replica;
 
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.Group;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +64,11 @@ final class Proofs implements Prover {
   private final Counter waited;
   private final Counter declined;
   private long latestQuery;
+
+  /** This node's groups that have had an override, and the state that they were picked from. */
+  private List<Group> withEpoch = List.of();
+
+  private @Nullable Groups epochsOf;
 
   Proofs(ReplicaContext local, Consumer<ShardSet> urgeFollowers) {
     this.local = local;
@@ -162,7 +169,7 @@ final class Proofs implements Prover {
     if (!(evidence instanceof Evidence.ByMarks read) || known < read.mapRevision()) {
       return ShardSet.EMPTY;
     }
-    ShardSet fresh = local.holdings.held();
+    ShardSet fresh = local.holdings.held().minus(overriddenSince(read));
     for (Evidence.NewView changed : read.newViews()) {
       if (known < changed.view()) {
         fresh = fresh.minus(changed.shards());
@@ -174,6 +181,27 @@ final class Proofs implements Prover {
       }
     }
     return fresh;
+  }
+
+  /**
+   * The shards that have begun an epoch since the evidence was read. It may be from controllers
+   * whose loss was accepted, which have none of the later marks.
+   */
+  @SuppressWarnings("ReferenceEquality") // Unchanged groups are the same instance.
+  private ShardSet overriddenSince(Evidence.ByMarks read) {
+    Groups groups = local.placement.groups();
+    if (groups != epochsOf) {
+      epochsOf = groups;
+      withEpoch =
+          groups.list().stream().filter(g -> g.epoch() > 0 && g.concerns(local.self)).toList();
+    }
+    ShardSet overridden = ShardSet.EMPTY;
+    for (Group group : withEpoch) {
+      if (group.epoch() > read.revisionFor(group.shards())) {
+        overridden = overridden.union(group.shards());
+      }
+    }
+    return overridden;
   }
 
   private void judge(Waiter waiter, ShardSet proven) {

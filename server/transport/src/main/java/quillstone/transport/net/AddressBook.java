@@ -1,5 +1,6 @@
 package quillstone.transport.net;
 
+import java.util.function.Supplier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,11 @@ final class AddressBook {
   private final Map<NodeId, Address> announced = new HashMap<>();
   private final Map<NodeId, Address> preferred;
 
-  private List<NodeId> changed = List.of();
+  private final Supplier<List<NodeId>> possibleControllers;
 
-  AddressBook(NodeIdentity self) {
+  AddressBook(NodeIdentity self, Supplier<List<NodeId>> possibleControllers) {
     this.self = self;
+    this.possibleControllers = possibleControllers;
     preferred = new HashMap<>(self.controllers());
   }
 
@@ -56,10 +58,6 @@ final class AddressBook {
     }
   }
 
-  synchronized void setControllers(List<NodeId> present) {
-    changed = present;
-  }
-
   /** For an {@link Introduction}. */
   synchronized Map<NodeId, List<Address>> ofControllers() {
     var all = new TreeMap<NodeId, List<Address>>();
@@ -71,7 +69,7 @@ final class AddressBook {
                     known(
                         configured,
                         node.equals(self.name()) ? self.address() : registered.get(node))));
-    for (NodeId node : changed) {
+    for (NodeId node : possibleControllers.get()) {
       all.putIfAbsent(node, known(registered.get(node), announced.get(node)));
     }
     return all;

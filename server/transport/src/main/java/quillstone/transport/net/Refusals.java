@@ -1,5 +1,6 @@
 package quillstone.transport.net;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
@@ -7,7 +8,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -32,14 +32,14 @@ final class Refusals {
     }
   }
 
-  private final Set<NodeId> controllers;
+  private final Supplier<List<NodeId>> controllers;
   private final Counter count;
   private final Map<NodeId, Streak> byController = new HashMap<>();
   private final Map<NodeId, Streak> clashes = new TreeMap<>();
   private final CompletableFuture<String> expelled = new CompletableFuture<>();
   private long nextLogNanos = System.nanoTime();
 
-  Refusals(Set<NodeId> controllers, MeterRegistry meters) {
+  Refusals(Supplier<List<NodeId>> controllers, MeterRegistry meters) {
     this.controllers = controllers;
     this.count = meters.counter("quillstone.network.refused");
   }
@@ -66,9 +66,11 @@ final class Refusals {
   /** A peer has turned this process away. No one controller can stop it, but a majority can. */
   synchronized void noteObjection(NodeId peer, String reason) {
     note(reason);
-    if (!controllers.contains(peer)) {
+    List<NodeId> voters = controllers.get();
+    if (!voters.contains(peer)) {
       return;
     }
+    byController.keySet().retainAll(voters);
     long now = System.nanoTime();
     byController.merge(
         peer,
@@ -82,7 +84,7 @@ final class Refusals {
             .filter(streak -> streak.isCurrent(now) && streak.reason.equals(reason))
             .filter(streak -> streak.lastNanos - streak.firstNanos > LASTING_NANOS)
             .count();
-    if (lasting > controllers.size() / 2) {
+    if (lasting > voters.size() / 2) {
       expelled.complete(reason);
     }
   }

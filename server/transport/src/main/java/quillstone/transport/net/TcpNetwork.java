@@ -1,5 +1,6 @@
 package quillstone.transport.net;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -64,13 +65,16 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Map<Lane, SendBudget> budgets = new EnumMap<>(Lane.class);
   private final MeterRegistry metrics;
   private final Counter dropped;
+  private volatile Supplier<List<NodeId>> voters;
+  private volatile Supplier<List<NodeId>> possibleControllers = List::of;
 
   public TcpNetwork(
       NodeIdentity identity, LinkSecurity security, SocketThreads threads, MeterRegistry metrics) {
     this.self = identity.name();
     this.threads = threads;
-    this.addresses = new AddressBook(identity);
-    this.refusals = new Refusals(identity.controllers().keySet(), metrics);
+    this.voters = () -> List.copyOf(identity.controllers().keySet());
+    this.addresses = new AddressBook(identity, () -> possibleControllers.get());
+    this.refusals = new Refusals(() -> voters.get(), metrics);
     this.handshakes =
         new Handshakes(identity, security, addresses, peers, refusals, this::accepted);
     this.sockets = new Sockets(threads, security, handshakes, this::deliver);
@@ -107,9 +111,15 @@ public final class TcpNetwork implements Network, AutoCloseable {
     }
   }
 
-  /** Names the present controllers, so that a new node which was given only those is let in. */
-  public void learnControllers(List<NodeId> controllers) {
-    addresses.setControllers(controllers);
+  /**
+   * Goes by these in place of the settings. Any thread may ask either.
+   *
+   * @param present a majority of them can {@linkplain #expelled expel} this process
+   * @param possible a new node that was given only those is let in
+   */
+  public void followControllers(Supplier<List<NodeId>> present, Supplier<List<NodeId>> possible) {
+    voters = present;
+    possibleControllers = possible;
   }
 
   /** Completes, with the reason, if most controllers refuse this process for good. */
