@@ -42,7 +42,7 @@ A hang that a drill found: a controller that starts keeps each other's lowest an
 - A spare needs a leader. With one of three away and no spare yet seated, another that has crashed still waits. One that [stopped cleanly](clean-stops.md) does not.
 - A voter that was cut off through several steps, and was not restarted, gives no vote to controllers that it has not heard of until a leader has reached it.
 - A sole controller cannot be changed, since [one old disk would be a former majority](bugs/a-former-sole-controller-trusts-its-old-disk.md).
-- `accept-loss` from a copy that is older than a change needs a majority of that copy's voters, if only on empty folders, and goes back to that set. It was tried once, by hand.
+- `accept-loss` from a copy that is older than a change needs a majority of that copy's voters, if only on empty folders, and goes back to that set. See [one era and one set](one-era-and-one-set.md).
 
 ## Tests
 

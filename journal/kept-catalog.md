@@ -8,7 +8,7 @@ Only the controllers stored which indices exist. After `accept-loss` from an old
 
 - Each data node stores a `KeptState`: the catalog, the restores, the members and their drains, the settings, and where each shard lives. `CatalogFile` writes it behind the node's state.
 - A change is answered once two members of **any one** group have it (`CatalogFence`).
-- After a loss no node joins until two members of **every** group have said what they keep (`CatalogRecovery`). The two sets meet. One command, `Adopt`, then takes the latest.
+- After a loss no node joins until two members of **every** group have said what they keep (`CatalogRecovery`). The two sets meet only if both go by the same groups: see [the check at the join](catalog-at-the-join.md). One command, `Adopt`, then takes the latest.
 - Nodes replay their logs only after they join, so the writes that no index has flushed come back too.
 - Marks are lost, so every holder is left out until the members have taken what it has. That is the mechanism of `override trust`, and jobs, swaps, exports and deletions already heed it.
 
@@ -43,7 +43,7 @@ A third: that every change can wait for two replicas. With two of a shard's thre
 
 - A drain that no two replicas could store may be forgotten, until its moves have been stored.
 - A node that is given up, by `--without` or as a controller that the override went on without, may have had the only word of a change. `ForgottenCopies`, `--even-if-empty` and the unknown folder remain for that, and for losses that earlier releases accepted.
-- A node with an old disk passes for a witness. So the leader gives every node 2 s to speak, unless all have.
+- A node with an old disk passes for a witness. So the leader gives every node 2 s to speak, unless all have, and later nodes are [checked as they join](catalog-at-the-join.md).
 - A field that a put has added is stored a moment after its answer. `LostFieldsReporter` gives it back from the stores.
 - The signing key is not stored on data nodes, where more disks would have it. Only a copy from before the first coordinator's start lacks it.
 

@@ -76,9 +76,8 @@ final class CallGate implements Calls.Handler {
    * Notes that this log was at hand, as far as it then went, when the operator accepted a loss. Any
    * thread may call it.
    */
-  void consentToNextEra(Readmission.Log log, long clockMillis) {
-    consent =
-        new Consent(Position.eraOf(Position.nextEra(log.term(), clockMillis)), log.end().index());
+  void consentTo(long newEra, Readmission.Log log) {
+    consent = new Consent(newEra, log.end().index());
   }
 
   /** The call by which a leader whose log ends there has a follower stand at once. */

@@ -1,5 +1,6 @@
 package quillstone.consensus;
 
+import quillstone.control.log.Position;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -191,8 +192,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   public boolean acceptLoss(long clockMillis) {
     Readmission.Log log = opened == null ? null : opened.sample();
     if (opened != null && log != null) {
-      opened.callGate().consentToNextEra(log, clockMillis);
       readmission.acceptLoss(clockMillis);
+      // If the clock has gone back, the new era follows one that only the nodes remember.
+      Floor floor = readmission.hasAcceptedLoss() ? readmission.floor() : null;
+      long term = Math.max(Position.nextEra(log.term(), clockMillis), floor == null ? 0 : floor.term());
+      opened.callGate().consentTo(Position.eraOf(term), log);
     }
     return readmission.hasAcceptedLoss();
   }

@@ -505,11 +505,15 @@ public final class ControlClient implements Controllers {
         memory.note(asOf);
       }
     }
-    if (!voided && asOf != null && copy.isVoidedBy(asOf)) {
+    Delta delta = deltaOf(reply);
+    boolean atOdds = delta != null && copy.isAtOddsWith(delta);
+    if (!voided
+        && ((asOf != null && copy.isVoidedBy(asOf))
+            || (delta != null && atOdds && !copy.hasLeft(delta)))) {
       voided = true;
-      stopAfterLoss();
+      stopAfterLoss(loop.nanos());
     }
-    if (voided) {
+    if (voided || atOdds || (delta != null && !mayTake(delta))) {
       return;
     }
     switch (reply) {
@@ -530,11 +534,15 @@ public final class ControlClient implements Controllers {
         }
       }
     }
-    Delta delta = deltaOf(reply);
     if (delta != null && delta.catalog() != null) {
       keepCatalog();
     }
     reads.finishThoseReached();
+  }
+
+  /** A node's first state is written over its file, which may have the only word of an index. */
+  private boolean mayTake(Delta delta) {
+    return copy.memory().cluster() != 0 || catalogFile.isCoveredBy(delta);
   }
 
   /** Where the sender of a reply stands, if it says. */
@@ -563,16 +571,19 @@ public final class ControlClient implements Controllers {
 
   /**
    * A controller may be half of the only majority, so it stays until the other nodes have had time
-   * to hear. It takes no reply meanwhile, and so is like any node that the news has yet to reach.
+   * to hear. Any node stays until it has stored the news, or its next process might join controllers
+   * that have returned with the lost log. It takes no reply meanwhile, and so is like any node that
+   * the news has yet to reach.
    */
-  private void stopAfterLoss() {
-    loop.schedule(
-        self.has(Role.CONTROLLER) ? settings.silenceNanos() : 0,
-        () -> {
-          throw new IllegalStateException(
-              "an operator accepted the loss of controller state that this node has acted on:"
-                  + " start the node again");
-        });
+  private void stopAfterLoss(long sinceNanos) {
+    boolean mayGo = !self.has(Role.CONTROLLER) && memory.hasStoredEraOfNews();
+    if (mayGo || loop.nanos() - sinceNanos >= settings.silenceNanos()) {
+      throw new IllegalStateException(
+          "an operator accepted the loss of controller state that %s has acted on: start the node again"
+              .formatted(self.id()));
+    }
+    memory.keep(copy.memory(), () -> {});
+    loop.schedule(settings.retryNanos() / 10, () -> stopAfterLoss(sinceNanos));
   }
 
   private void updated(NodeId from, Reply.Update update) {

@@ -1,5 +1,8 @@
 package quillstone.control;
 
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.control.server.Latecomers;
 import quillstone.control.log.Memory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -57,6 +60,7 @@ public final class Controller {
   private final Proposals proposals;
   private final Caretaker caretaker;
   private final CatalogRecovery recovery;
+  private final Latecomers latecomers;
   private final Succession succession;
   private final Counter termsLed;
 
@@ -96,10 +100,12 @@ public final class Controller {
     recovery =
         new CatalogRecovery(
             group::voters,
+            loop.random(),
             settings,
             attendance,
             node -> replies.send(node, new Reply.Recall()),
             proposals::add);
+    latecomers = new Latecomers(group::voters, settings, attendance, replies::send, proposals::add);
     publisher = new Publisher(loop, replies, attendance, recovery::isUnderWay);
     succession = new Succession(self, consensus, attendance, settings, proposals::add);
     caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
@@ -147,20 +153,26 @@ public final class Controller {
    * loss, that may be so even if they are the founders again.
    */
   private void referTheSilent(Ledger ledger) {
-    ControllerSet set = ledger.controllers();
-    boolean mayHaveChanged = set != null || ledger.groups().followAcceptedLoss();
-    if (mayHaveChanged && ticksWithLedger % TICKS_PER_REFERRAL == 0) {
-      var referral =
-          new Reply.Referral(
-              (set == null ? group.voters() : set.involved()).stream()
-                  .flatMap(node -> Stream.ofNullable(ledger.roster().get(node)))
-                  .map(Ledger.Enrolment::member)
-                  .toList(),
-              new Memory(ledger.cluster(), publisher.position()));
+    boolean mayHaveChanged = ledger.controllers() != null || ledger.groups().followAcceptedLoss();
+    if (mayHaveChanged
+        && ticksWithLedger % TICKS_PER_REFERRAL == 0
+        && ledger.featureVersion() >= FeatureVersion.CONTROLLER_SETS) {
+      Reply referral = referralBy(ledger);
       var silent = new TreeSet<>(ledger.roster().keySet());
       attendance.alive().forEach(member -> silent.remove(member.id()));
       silent.forEach(node -> replies.send(node, referral));
     }
+  }
+
+  private Reply referralBy(Ledger ledger) {
+    ControllerSet set = ledger.controllers();
+    List<Member> controllers =
+        (set == null ? group.voters() : set.involved())
+            .stream()
+                .flatMap(node -> Stream.ofNullable(ledger.roster().get(node)))
+                .map(Ledger.Enrolment::member)
+                .toList();
+    return new Reply.Referral(controllers, new Memory(ledger.cluster(), publisher.position()));
   }
 
   private void tick() {
@@ -177,10 +189,12 @@ public final class Controller {
     Ledger inDoubt = ledgerInDoubt();
     if (leading && inDoubt != null) {
       recovery.tick(inDoubt);
+      referTheSilent(inDoubt);
     } else if (leading && ledger != null) {
       group.correctionsOf(ledger).forEach(proposals::add);
       referTheSilent(ledger);
     }
+    latecomers.tick(leading && inDoubt == null ? ledger : null);
     succession.tick(leading && inDoubt == null ? ledger : null, group.voters());
     caretaker.tick(leading && inDoubt == null, ledger);
     loop.schedule(settings.heartbeatNanos(), this::tick);
@@ -209,8 +223,11 @@ public final class Controller {
       }
       case Request.Recollection(KeptState kept) -> {
         Ledger inDoubt = ledgerInDoubt();
+        Ledger ledger = publisher.ledger();
         if (inDoubt != null) {
           recovery.recalled(kept, inDoubt);
+        } else if (ledger != null) {
+          latecomers.recalled(kept, ledger);
         }
       }
     }
@@ -218,7 +235,7 @@ public final class Controller {
 
   private boolean acceptLoss(Request.AcceptLoss order) {
     Ledger inDoubt = ledgerInDoubt();
-    boolean endsWait = inDoubt != null && recovery.giveUp(order.without(), inDoubt);
+    boolean endsWait = inDoubt != null ? recovery.giveUp(order.without(), inDoubt) : latecomers.giveUp(order.without());
     return consensus.acceptLoss(order.clockMillis()) || endsWait;
   }
 
@@ -272,11 +289,24 @@ public final class Controller {
     if (inDoubt) {
       recovery.heard(heartbeat);
     }
+    if (leading
+        && ledger != null
+        && inDoubt
+        && heartbeat.memory().position().era() < publisher.position().era()
+        && heartbeat.member().featureVersion() >= FeatureVersion.ANCESTRY) {
+      // It gets no state yet, and must not take one from controllers that return with the lost log.
+      replies.send(from, referralBy(ledger));
+    }
     if (leading && ledger != null) {
-      if (!inDoubt) {
+      boolean late = !inDoubt && latecomers.holdsBack(from, heartbeat.kept(), ledger);
+      // A listed node is brought up to date even so, or the feature version might never rise.
+      if (!inDoubt && (!late || ledger.roster().containsKey(from))) {
         caretaker.welcome(heartbeat.member(), heartbeat.memory(), ledger);
       }
-      publisher.update(from, true);
+      // One that holds an earlier era's state must hear of this one.
+      if (!late || !heartbeat.known().equals(Position.START)) {
+        publisher.update(from, true);
+      }
     } else if (consensus.leader() != null && hasReachedEraOf(consensus.standing())) {
       publisher.updateIfNeglected(from);
     }
@@ -377,8 +407,13 @@ public final class Controller {
       // Its picture is no better than one without a leader: nothing may be advised or done on it.
       leader = null;
     }
+    var problems = new ArrayList<>(group.problems(leader, ledger != null, waits));
+    if (leads()) {
+      waits.addAll(latecomers.waits());
+      latecomers.waits().forEach(wait -> problems.add(HealthProblem.yellow(wait)));
+    }
     return new StatusReport(attendance, publisher.position().era(), caretaker.moves())
-        .of(leader, ledger, waits, group.problems(leader, ledger != null, waits));
+        .of(leader, ledger, waits, problems);
   }
 
   /** A few of the nodes that are silent, if they have not had their time to speak. */

@@ -108,6 +108,16 @@ class RevocationGossipTest {
   }
 
   @Test
+  void aNodeThatHasNotJoinedAsksEveryOneThatMayBeAController() {
+    revokeAt(9);
+    crash(1, 2, 3, 4, 5, 6, 7, 8, 10, 11, 12);
+
+    RevocationGossip stranger = start(13, List.of(node(1), node(2), node(9), node(3)));
+
+    assertThat(nanosToLearn(stranger)).isLessThan(5 * SECONDS);
+  }
+
+  @Test
   void aDamagedFileIsLearnedAfresh() {
     revokeAt(9);
     crash(5);

@@ -29,7 +29,7 @@ public final class OverrideCommand {
               paramLabel = "NODE",
               split = ",",
               description =
-                  "A data node that status still waits for, and that is lost for good. Changes of indices that only it knew of are forgotten.")
+                  "A data node that status still waits for, and that is lost for good, or one that is refused for its catalog. Changes of indices that only it knew of are forgotten.")
           @Nullable List<String> without)
       throws IOException {
     String query = without == null ? "" : "?without=" + Request.escape(String.join(",", without));

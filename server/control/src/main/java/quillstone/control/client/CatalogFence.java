@@ -1,5 +1,7 @@
 package quillstone.control.client;
 
+import quillstone.control.state.Ancestry;
+import quillstone.control.state.CatalogQuorum;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,27 +24,21 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 
 /**
- * Holds back the answer to a change of the catalog until two members of some group have it in their
- * {@link CatalogFile}. After a loss the controllers hear from two members of every group, so they
- * meet one of these. Owned by the control loop.
+ * Holds back the answer to a change of the catalog until a {@link CatalogQuorum} has it in their
+ * {@link CatalogFile}s. Owned by the control loop.
  */
 public final class CatalogFence {
   private static final class Pending {
     final KeptState state;
-    final List<List<NodeId>> copysets;
+    final CatalogQuorum quorum;
     final CompletableFuture<Void> result;
     final Set<NodeId> kept = new HashSet<>();
     final Map<NodeId, Long> offeredNanos = new HashMap<>();
 
     Pending(ClusterState of, CompletableFuture<Void> result) {
       this.state = KeptState.of(of);
-      this.copysets = copysetsOf(of);
+      this.quorum = CatalogQuorum.of(state.placements(), state.members());
       this.result = result;
-    }
-
-    boolean isMet() {
-      return copysets.stream()
-          .anyMatch(set -> set.stream().filter(kept::contains).count() >= Group.MAJORITY);
     }
   }
 
@@ -97,22 +93,15 @@ public final class CatalogFence {
     if (fence.result.isDone()) {
       return;
     }
-    fence.copysets.stream()
+    fence.quorum.sets().stream()
         .limit(copysets)
         .flatMap(List::stream)
         .distinct()
         .filter(node -> !fence.kept.contains(node))
         .forEach(
             node -> port.send(node, new KeepMessage.Keep(number, fence.state.stamp().position())));
-    int more = Math.min(4 * copysets, fence.copysets.size());
+    int more = Math.min(4 * copysets, fence.quorum.sets().size());
     loop.schedule(settings.retryNanos(), () -> ask(number, fence, more));
-  }
-
-  /** With no collection there is no group, and any two data nodes will do. */
-  private static List<List<NodeId>> copysetsOf(ClusterState state) {
-    return state.groups().list().isEmpty()
-        ? List.of(state.members().stream().filter(it -> it.has(Role.DATA)).map(Member::id).toList())
-        : state.groups().copysets().stream().map(Copyset::nodes).toList();
   }
 
   private void receive(NodeId from, KeepMessage message) {
@@ -129,13 +118,14 @@ public final class CatalogFence {
       }
       case KeepMessage.Behind(long number) -> offer(number, from);
       case KeepMessage.Offer offer -> {
-        if (isOfThisEra(offer.state().stamp().position())) {
+        if (isOfThisEra(offer.state().stamp().position())
+ && offer.state().stamp().branch() == Ancestry.branchOf(copy.state().ancestry())) {
           file.keep(offer.state());
         }
       }
       case KeepMessage.Kept(long number) -> {
         Pending fence = pending.get(number);
-        if (fence != null && fence.kept.add(from) && fence.isMet()) {
+        if (fence != null && fence.kept.add(from) && fence.quorum.isStoredBy(fence.kept::contains)) {
           pending.remove(number);
           fence.result.complete(null);
         }

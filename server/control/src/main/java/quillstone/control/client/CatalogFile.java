@@ -1,5 +1,7 @@
 package quillstone.control.client;
 
+import quillstone.control.state.Delta;
+import quillstone.control.state.Ancestry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +91,13 @@ public final class CatalogFile {
     return stored != null && stored.cluster() == cluster ? stored : null;
   }
 
+  /** Whether the file has nothing that controllers with this news have missed after a loss. */
+  public boolean isCoveredBy(Delta delta) {
+    KeptState kept = storedOf(delta.cluster());
+    Ancestry ancestry = delta.ancestry();
+    return kept == null || ancestry == null || ancestry.covers(kept.stamp());
+  }
+
   /** Each heartbeat gives the state again, and taking its part walks every shard. */
   @SuppressWarnings("ReferenceEquality") // So would a comparison.
   public void keepPartOf(ClusterState state) {
@@ -120,7 +129,7 @@ public final class CatalogFile {
 
   /** A node's own state may lag what it was offered, or what it stored before it started. */
   private static boolean isBehind(KeptState.Stamp next, KeptState.Stamp last) {
-    return last.isAfter(next) && last.position().reaches(next.position());
+    return last.branch() == next.branch() && last.isAfter(next) && last.position().reaches(next.position());
   }
 
   private void proceed() {

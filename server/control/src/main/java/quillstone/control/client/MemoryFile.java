@@ -96,6 +96,10 @@ public final class MemoryFile {
     told = later(heard, told);
   }
 
+  public boolean hasStoredEraOfNews() {
+    return stored.position().era() >= told.position().era();
+  }
+
   /** The latest of what is stored, what was noted and what is given. */
   public Memory latest(Memory current) {
     return later(current, later(told, stored));

@@ -42,6 +42,7 @@ public final class Attendance {
     final List<NodeId> unreached;
     final long heapBytes;
     final Vitals vitals;
+    final boolean hasKeptState;
     final long heardAtRoll;
     Position known;
 
@@ -68,6 +69,7 @@ public final class Attendance {
       unreached = heartbeat.unreached();
       heapBytes = heartbeat.heapBytes();
       vitals = requireNonNullElse(heartbeat.vitals(), Vitals.UNKNOWN);
+      hasKeptState = heartbeat.kept() != null;
       known = heartbeat.known();
       heardAtRoll = roll;
     }
@@ -131,6 +133,11 @@ public final class Attendance {
   boolean runsController(NodeId node) {
     Attendee attendee = attendees.get(node);
     return attendee != null && isAlive(attendee) && attendee.member.has(Role.CONTROLLER);
+  }
+
+  boolean hasKeptState(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee != null && isAlive(attendee) && attendee.hasKeptState;
   }
 
   boolean isAlive(NodeId node) {

@@ -1,5 +1,11 @@
 package quillstone.control.server;
 
+import quillstone.model.cluster.Member;
+import quillstone.control.state.Definitions;
+import quillstone.control.state.CatalogQuorum;
+import quillstone.control.state.Ancestry;
+import java.util.random.RandomGenerator;
+import static java.util.Objects.requireNonNull;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
-import quillstone.control.shards.Group;
 import quillstone.control.shards.Placement;
 import quillstone.control.state.Command;
 import quillstone.control.state.KeptState;
@@ -24,15 +29,15 @@ import quillstone.model.cluster.NodeId;
  * After an accepted loss, finds the latest state that the data nodes have kept, and has the ledger
  * adopt it. Until then no node joins and no command is taken, so nothing goes by the old catalog.
  *
- * <p>An acknowledged change is on two members of some group, so it is found once two members of
- * every group have said what they keep. The groups are those of the latest state found so far. A
- * node with no file says nothing about what it had, so its group's other members must both speak,
- * unless the operator gives them up. Owned by the controller's loop.
+ * <p>It waits for the {@link CatalogQuorum} of the latest state found so far. A node with no file
+ * says nothing about what it had, so the others of its set must all speak, unless the operator gives
+ * them up. Nodes that start later are {@link Latecomers}. Owned by the controller's loop.
  */
 public final class CatalogRecovery {
   private static final int MAX_NAMED = 10;
 
   private final Supplier<List<NodeId>> controllers;
+  private final RandomGenerator random;
   private final ControlSettings settings;
   private final Attendance attendance;
   private final Consumer<NodeId> recall;
@@ -41,7 +46,9 @@ public final class CatalogRecovery {
   /** The stamp of each node that is up, or whose state is no later than the one at hand. */
   private final Map<NodeId, Optional<Stamp>> heard = new TreeMap<>();
 
-  private final Set<NodeId> everHeard = new HashSet<>();
+  /** The feature version of each node that has been heard at all. */
+  private final Map<NodeId, Integer> versions = new TreeMap<>();
+
   private final Set<NodeId> givenUp = new HashSet<>();
   private @Nullable KeptState latest;
 
@@ -59,11 +66,13 @@ public final class CatalogRecovery {
 
   public CatalogRecovery(
       Supplier<List<NodeId>> controllers,
+      RandomGenerator random,
       ControlSettings settings,
       Attendance attendance,
       Consumer<NodeId> recall,
       Consumer<Command> propose) {
     this.controllers = controllers;
+    this.random = random;
     this.settings = settings;
     this.attendance = attendance;
     this.recall = recall;
@@ -76,7 +85,7 @@ public final class CatalogRecovery {
     if (present != revision) {
       revision = present;
       heard.clear();
-      everHeard.clear();
+      versions.clear();
       givenUp.clear();
       latest = null;
       ticks = 0;
@@ -89,7 +98,7 @@ public final class CatalogRecovery {
 
   public void heard(Request.Heartbeat heartbeat) {
     heard.put(heartbeat.member().id(), Optional.ofNullable(heartbeat.kept()));
-    everHeard.add(heartbeat.member().id());
+    versions.put(heartbeat.member().id(), heartbeat.member().featureVersion());
     predates |= heartbeat.member().featureVersion() < FeatureVersion.KEPT_CATALOG;
   }
 
@@ -124,7 +133,7 @@ public final class CatalogRecovery {
       recall.accept(ahead.get());
     } else if (latest == null && predates && !keepsStates(ledger)) {
       waived = true;
-    } else if (hasHeardAll(ledger) || (hasGivenTime() && awaited(ledger).isEmpty())) {
+    } else if (quorum(ledger).isAllOf(heard::containsKey) || (hasGivenTime() && awaited(ledger).isEmpty())) {
       conclude(ledger);
     } else {
       return;
@@ -145,43 +154,54 @@ public final class CatalogRecovery {
     if (latest == null && !keepsStates(ledger)) {
       waived = true;
     } else {
-      boolean whole = placements(ledger).stream().allMatch(this::isWitnessed);
-      propose.accept(new Command.Adopt(revision, latest, whole));
+      boolean whole = quorum(ledger).inDoubt(this::isWitness).isEmpty();
+      var adopt = new Command.Adopt(revision, latest, whole);
+      propose.accept(isUpgraded(ledger) ? withAncestry(adopt, ledger) : adopt);
     }
+  }
+
+  /** The state may be from before the upgrade, though its nodes are not. */
+  private boolean isUpgraded(Ledger ledger) {
+    return members(ledger).stream()
+        .allMatch(
+            it -> versions.getOrDefault(it.id(), it.featureVersion()) >= FeatureVersion.ANCESTRY);
+  }
+
+  private Command withAncestry(Command.Adopt adopt, Ledger ledger) {
+    Ledger result = ledger.apply(adopt).ledger();
+    var basis =
+        new Ancestry.Basis(
+            stampAtHand(ledger),
+            (latest == null ? Definitions.of(ledger) : latest.definitions()).digest(),
+            Definitions.of(result).digest());
+    Ancestry ancestry =
+        Ancestry.beginning(
+            random.nextLong(1, Long.MAX_VALUE),
+            result.groups().revision(),
+            basis,
+            ancestryAtHand(ledger));
+    return new Command.Adopt(adopt.revision(), adopt.kept(), adopt.whole(), ancestry);
   }
 
   private static boolean keepsStates(Ledger ledger) {
     return ledger.featureVersion() >= FeatureVersion.KEPT_CATALOG;
   }
 
-  /** The silent members of the groups that have too few witnesses. */
+  /** The silent members of the sets that have too few witnesses. */
   private List<NodeId> awaited(Ledger ledger) {
-    return placements(ledger).stream()
-        .filter(placement -> !isWitnessed(placement))
-        .flatMap(placement -> placement.members().stream())
+    return quorum(ledger).inDoubt(this::isWitness).stream()
         .filter(node -> !heard.containsKey(node) && !isGivenUp(node))
-        .distinct()
-        .sorted()
         .toList();
   }
 
   /** To accept the loss of an absent controller's log is to give up what else its disk knows. */
   private boolean isGivenUp(NodeId node) {
     return givenUp.contains(node)
-        || (controllers.get().contains(node) && !everHeard.contains(node));
+        || (controllers.get().contains(node) && !versions.containsKey(node));
   }
 
-  private boolean isWitnessed(Placement placement) {
-    return placement.members().stream()
-            .filter(node -> heard.getOrDefault(node, Optional.empty()).isPresent())
-            .count()
-        >= Group.MAJORITY;
-  }
-
-  private boolean hasHeardAll(Ledger ledger) {
-    List<Placement> placements = placements(ledger);
-    return !placements.isEmpty()
-        && placements.stream().allMatch(it -> heard.keySet().containsAll(it.members()));
+  private boolean isWitness(NodeId node) {
+    return heard.getOrDefault(node, Optional.empty()).isPresent();
   }
 
   /** A witness may have an old disk, so every node that is up gets time to speak. */
@@ -189,8 +209,15 @@ public final class CatalogRecovery {
     return ticks * settings.heartbeatNanos() > settings.silenceNanos();
   }
 
-  private List<Placement> placements(Ledger ledger) {
-    return latest == null ? Placement.of(ledger.groups()) : latest.placements();
+  private CatalogQuorum quorum(Ledger ledger) {
+    return CatalogQuorum.of(
+        latest == null ? Placement.of(ledger.groups()) : latest.placements(), members(ledger));
+  }
+
+  private List<Member> members(Ledger ledger) {
+    return latest == null
+        ? ledger.roster().values().stream().map(Ledger.Enrolment::member).toList()
+        : latest.members();
   }
 
   private boolean hasNews(NodeId node, Ledger ledger) {
@@ -202,7 +229,15 @@ public final class CatalogRecovery {
   }
 
   private boolean isNews(Stamp stamp, Ledger ledger) {
-    Stamp atHand = latest == null ? ledger.lostAfter() : latest.stamp();
-    return atHand != null && stamp.isAfter(atHand);
+    Ancestry ancestry = ancestryAtHand(ledger);
+    return stamp.isAfter(stampAtHand(ledger)) && (ancestry == null || !ancestry.hasTakenIn(stamp));
+  }
+
+  private Stamp stampAtHand(Ledger ledger) {
+    return latest == null ? requireNonNull(ledger.lostAfter()) : latest.stamp();
+  }
+
+  private @Nullable Ancestry ancestryAtHand(Ledger ledger) {
+    return latest == null ? ledger.ancestry() : latest.ancestry();
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.control.shards;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,77 @@ public final class AdoptedGroups {
       former = former.afterReplacing(node, seated.groups());
     }
     return seated.with(former);
+  }
+
+  /**
+   * Adds the shards of these placements that the ledger lacks, to a cluster that serves already.
+   *
+   * @param firstView a node that has started since has replayed its log without these shards, so it
+   *     copies them from the others
+   */
+  public static ShardLedger seatLate(
+      ShardLedger ledger,
+      List<Placement> placements,
+      long lostRevision,
+      ShardSet unopened,
+      long firstView) {
+    long view = Math.max(ledger.groups().revision() + 1, ViewFloors.beyond(lostRevision));
+    ShardSet known = ShardSet.unionOf(ledger.groups().list(), Group::shards);
+    Predicate<NodeId> started = node -> ledger.hasStartedSince(node, firstView);
+    var added = new ArrayList<Group>();
+    for (Placement placement : placements) {
+      ShardSet lacking = placement.shards().minus(known);
+      added.add(rebuilt(placement, lacking.minus(unopened), Status.RESTARTED, view));
+      added.add(rebuilt(placement, lacking.intersect(unopened), Status.NEW, view));
+    }
+    added.removeIf(group -> group.shards().isEmpty());
+    added.replaceAll(
+        group ->
+            group
+                .inEpochs(view, view, view)
+                .withLeftOut(group.leftOut().stream().filter(started.negate()).toList())
+                .withSeats(
+                    seat ->
+                        started.test(seat.node())
+                            ? seat.booted(ledger.logOf(seat.node()).boot(), /* intact= */ false)
+                            : seat));
+    return ledger.with(ledger.groups().with(view, added));
+  }
+
+  /**
+   * Notes what some nodes that have yet to start may hold, by placements that the ledger missed.
+   *
+   * @param added the shards that it has only now come to know
+   */
+  public static ShardLedger noteLateHolders(
+      ShardLedger ledger,
+      List<Placement> placements,
+      List<NodeId> absent,
+      List<NodeId> replaced,
+      Map<NodeId, Long> folders,
+      ShardSet added) {
+    ShardSet all = ShardSet.unionOf(ledger.groups().list(), Group::shards);
+    ShardLedger after = ledger;
+    for (NodeId node : absent) {
+      boolean stranger = !ledger.logs().containsKey(node);
+      ShardSet placed =
+          ShardSet.unionOf(
+              placements, it -> it.involved().contains(node) ? it.shards() : ShardSet.EMPTY);
+      ShardSet held = ledger.groups().holders(placed).getOrDefault(node, ShardSet.EMPTY);
+      ShardSet unheld = placed.intersect(all).minus(held).minus(ledger.groups().leftOutAt(node));
+      if (!unheld.isEmpty()) {
+        after = after.with(after.groups().leavingOut(node, unheld));
+      }
+      ShardSet suspect = stranger ? all : added.union(unheld);
+      FormerHolders former =
+          after.formerHolders().after(Map.of(node, suspect), after.groups().holders(suspect));
+      if (stranger) {
+        after = after.with(node, after.logOf(node).adopted(folders.getOrDefault(node, 0L)));
+        former = replaced.contains(node) ? former.afterReplacing(node, after.groups()) : former;
+      }
+      after = after.with(former);
+    }
+    return after;
   }
 
   /** A seat that was new may have served since, and an empty disk must not pass for it. */

@@ -133,6 +133,10 @@ public record ShardLedger(
     return logOf(node).purgedAnd(ShardSet.EMPTY);
   }
 
+  public boolean hasStartedSince(NodeId node, long view) {
+    return logOf(node).boot() >= view;
+  }
+
   NodeLog logOf(NodeId node) {
     return logs.getOrDefault(node, NodeLog.UNSEEN);
   }

@@ -1,5 +1,8 @@
 package quillstone.control.state;
 
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.shards.ShardLifecycle;
+import java.util.HashSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,24 +21,85 @@ import quillstone.model.schema.CollectionEntry.Phase;
 final class Adoption {
   private Adoption() {}
 
-  static Ledger of(KeptState kept, Ledger old) {
-    var restores = new TreeMap<>(kept.restores());
-    Restoration founding = restores.getOrDefault(old.founding().firstShard(), Restoration.NONE);
-    restores.remove(old.founding().firstShard());
-    return new Ledger(
-        old.cluster(),
-        old.founding(),
-        founding.running(),
-        founding.restore(),
-        roster(kept),
-        shards(kept, old),
-        Collections.unmodifiableMap(new TreeMap<>(kept.settings())),
-        kept.catalog().equals(old.catalog()) ? old.changedCatalog() : kept.catalog(),
-        Collections.unmodifiableMap(restores),
-        old.signingKey(),
-        null,
-        List.of(),
-        old.controllers());
+  static Ledger.Applied apply(Command.Adopt adopt, Ledger old) {
+    if (adopt.revision() != old.groups().revision()) {
+      return rejected(old);
+    }
+    KeptState kept = adopt.kept();
+    Ledger after =
+        kept == null
+            ? old.with(ShardLifecycle.renew(old.shards(), ShardSet.EMPTY))
+            : old.with(kept.definitions()).with(shards(kept, old)).afterLoss(roster(kept));
+    after = after.with(adopt.ancestry());
+    return new Ledger.Applied(adopt.whole() ? after : after.withForgottenCopies(), Ledger.DONE);
+  }
+
+  static Ledger.Applied apply(Command.AdoptLate adopt, Ledger old) {
+    KeptState kept = adopt.kept();
+    Ancestry ancestry = old.ancestry();
+    Command.AdoptLate.Taking taking = adopt.taking();
+    if (ancestry == null
+        || old.lostAfter() != null
+        || ancestry.covers(kept.stamp())
+        || (taking != null && !taking.seen().equals(Definitions.of(old)))) {
+      return rejected(old);
+    }
+    long firstView = ancestry.firstView();
+    ancestry = ancestry.covering(kept.stamp(), kept.ancestry());
+    Ledger after = old;
+    ShardLedger shards = old.shards();
+    if (taking != null) {
+      ancestry = ancestry.basedOn(taking.basis());
+      after = withDefinitionsOf(kept, old);
+      shards =
+          AdoptedGroups.seatLate(
+              shards,
+              kept.placements(),
+              kept.stamp().revision(),
+              unopened(kept),
+              firstView);
+    }
+    // A node that has started since has spoken for its disk, and one that was struck off has none.
+    List<NodeId> absent =
+        dataNodes(kept).stream()
+            .filter(node -> !old.shards().hasStartedSince(node, firstView))
+            .filter(node -> old.roster().containsKey(node) || !old.shards().logs().containsKey(node))
+            .toList();
+    ShardSet added = after.catalog().shards().minus(old.catalog().shards());
+    shards = AdoptedGroups.noteLateHolders(shards, kept.placements(), absent, kept.replaced(), kept.folders(), added);
+    return new Ledger.Applied(withHolders(after.with(shards), kept).with(ancestry), Ledger.DONE);
+  }
+
+  /** Too few nodes may have been heard to be sure that no later copy is missing from them. */
+  static Ledger withDefinitionsOf(KeptState kept, Ledger old) {
+    return old.with(kept.definitions()).withForgottenCopies();
+  }
+
+  /** Lists the nodes that the groups have come to name. The feature version does not fall. */
+  private static Ledger withHolders(Ledger ledger, KeptState kept) {
+    var involved = new HashSet<NodeId>();
+    ledger.groups().list().forEach(group -> involved.addAll(group.involved()));
+    int version = ledger.featureVersion();
+    return ledger.withRoster(
+        roster -> {
+          for (Member it : kept.members()) {
+            if (involved.contains(it.id())) {
+              var member =
+                  new Member(
+                      it.id(),
+                      it.rack(),
+                      it.roles(),
+                      it.address(),
+                      it.http(),
+                      Math.max(version, it.featureVersion()));
+              roster.putIfAbsent(it.id(), new Enrolment(member, kept.draining().contains(it.id())));
+            }
+          }
+        });
+  }
+
+  private static Ledger.Applied rejected(Ledger ledger) {
+    return new Ledger.Applied(ledger, new ShardOutcome.Rejected("the cluster has gone on since"));
   }
 
   private static Map<NodeId, Enrolment> roster(KeptState kept) {
@@ -47,26 +111,30 @@ final class Adoption {
   }
 
   private static ShardLedger shards(KeptState kept, Ledger old) {
-    List<NodeId> dataNodes =
-        Stream.of(
-                kept.members().stream().filter(member -> member.has(Role.DATA)).map(Member::id),
-                kept.placements().stream().flatMap(placement -> placement.involved().stream()),
-                kept.replaced().stream(),
-                kept.unlisted().stream())
-            .flatMap(nodes -> nodes)
-            .distinct()
-            .toList();
-    ShardSet unopened =
-        ShardSet.unionOf(
-            kept.catalog().entries(),
-            entry -> entry.phase() == Phase.OPENING ? entry.shards() : ShardSet.EMPTY);
     return AdoptedGroups.seat(
         old.shards(),
         kept.placements(),
         kept.stamp().revision(),
-        unopened,
-        dataNodes,
+        unopened(kept),
+        dataNodes(kept),
         kept.replaced(),
         kept.folders());
+  }
+
+  private static List<NodeId> dataNodes(KeptState kept) {
+    return Stream.of(
+            kept.members().stream().filter(member -> member.has(Role.DATA)).map(Member::id),
+            kept.placements().stream().flatMap(placement -> placement.involved().stream()),
+            kept.replaced().stream(),
+            kept.unlisted().stream())
+        .flatMap(nodes -> nodes)
+        .distinct()
+        .toList();
+  }
+
+  private static ShardSet unopened(KeptState kept) {
+    return ShardSet.unionOf(
+        kept.catalog().entries(),
+        entry -> entry.phase() == Phase.OPENING ? entry.shards() : ShardSet.EMPTY);
   }
 }

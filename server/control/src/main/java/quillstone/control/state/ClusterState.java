@@ -41,6 +41,7 @@ public final class ClusterState {
   private final List<Long> leaving;
   private final Map<NodeId, Long> folders;
   private final @Nullable ControllerSet controllers;
+  private final @Nullable Ancestry ancestry;
   private final Groups groups;
   private final Map<String, String> settings;
   private final @Nullable SigningKey signingKey;
@@ -69,6 +70,7 @@ public final class ClusterState {
     this.leaving = List.of();
     this.folders = Map.of();
     this.controllers = null;
+    this.ancestry = null;
     this.groups = groups;
     this.settings = Map.of();
     this.signingKey = null;
@@ -96,6 +98,7 @@ public final class ClusterState {
     this.draining = delta.draining();
     this.leaving = delta.leaving();
     this.controllers = delta.controllers();
+    this.ancestry = delta.ancestry();
     this.folders = delta.folders().isEmpty() ? before.folders : before.foldersAfter(delta);
     this.settings = delta.settings();
     this.signingKey =
@@ -177,6 +180,11 @@ public final class ClusterState {
     return involved.isEmpty()
         ? List.of()
         : members.stream().filter(member -> involved.contains(member.id())).toList();
+  }
+
+  /** Null unless a loss has been accepted. */
+  public @Nullable Ancestry ancestry() {
+    return ancestry;
   }
 
   Map<NodeId, Long> folders() {

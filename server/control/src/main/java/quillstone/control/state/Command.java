@@ -79,9 +79,37 @@ public sealed interface Command {
    * @param revision of the ledger that waits. It does nothing to any other
    * @param kept the latest that the data nodes have, or null if none is later than the ledger
    * @param whole whether enough nodes were heard that no acknowledged change can be missing from it
+   * @param ancestry of the branch that begins, or null while some node would not know what that is
    */
   @Tag(60)
-  record Adopt(long revision, @Nullable KeptState kept, boolean whole) implements Command {}
+  record Adopt(
+      long revision, @Nullable KeptState kept, boolean whole, @Added(1) @Nullable Ancestry ancestry)
+      implements Command {
+    public Adopt(long revision, @Nullable KeptState kept, boolean whole) {
+      this(revision, kept, whole, null);
+    }
+  }
+
+  /**
+   * Covers the state of a node that has started since, and notes which nodes it says have copies.
+   *
+   * @param taking null if its definitions are not to be taken
+   */
+  @Tag(61)
+  record AdoptLate(KeptState kept, @Nullable Taking taking) implements Command {
+    /**
+     * What the leader went by.
+     *
+     * @param seen the ledger's definitions. It is rejected if they have changed since
+     */
+    public record Taking(Definitions seen, Ancestry.Basis basis) {}
+
+    public static AdoptLate taking(KeptState kept, Ledger ledger) {
+      Definitions result = Definitions.of(Adoption.withDefinitionsOf(kept, ledger));
+      var basis = new Ancestry.Basis(kept.stamp(), kept.definitions().digest(), result.digest());
+      return new AdoptLate(kept, new Taking(Definitions.of(ledger), basis));
+    }
+  }
 
   /** Adds a node, or changes its rack, roles or addresses. */
   @Tag(-3266)

@@ -30,6 +30,7 @@ import quillstone.model.wire.Added;
  * @param controllers changed or not, and null while they are the founders
  * @param leaving all the processes that have leave to stop, changed or not
  * @param omissions null if the catalog is whole, or absent
+ * @param ancestry changed or not, and null unless a loss has been accepted
  */
 public record Delta(
     long cluster,
@@ -52,7 +53,8 @@ public record Delta(
     @Added(43) Map<NodeId, Long> folders,
     @Added(44) @Nullable ControllerSet controllers,
     @Added(45) List<Long> leaving,
-    @Added(46) @Nullable Omissions omissions) {
+    @Added(46) @Nullable Omissions omissions,
+    @Added(47) @Nullable Ancestry ancestry) {
   /** One of a cluster in which no node is being drained. */
   public Delta(
       long cluster,
@@ -92,6 +94,7 @@ public record Delta(
         Map.of(),
         null,
         List.of(),
+        null,
         null);
   }
 

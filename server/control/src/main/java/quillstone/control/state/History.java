@@ -147,7 +147,8 @@ public final class History {
         foldersSince(seen),
         ledger.controllers(),
         leaves(ledger).map(Hold::process).toList(),
-        omissions);
+        omissions,
+        ledger.ancestry());
   }
 
   private static Stream<Hold> leaves(Ledger ledger) {

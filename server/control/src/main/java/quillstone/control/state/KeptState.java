@@ -1,8 +1,8 @@
 package quillstone.control.state;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import quillstone.control.log.Position;
 import quillstone.control.placement.PlacementSettings;
@@ -23,6 +23,7 @@ import quillstone.model.wire.Added;
  * @param replaced the nodes of which a replaced data folder may have text
  * @param unlisted the nodes that are no longer members, and whose disks may have text
  * @param folders the number of each one's data folder, so that a later change of it is noticed
+ * @param ancestry null unless a loss has been accepted
  */
 public record KeptState(
     long cluster,
@@ -36,13 +37,16 @@ public record KeptState(
     Map<String, String> settings,
     @Added(1) List<NodeId> replaced,
     @Added(2) List<NodeId> unlisted,
-    @Added(3) Map<NodeId, Long> folders) {
+    @Added(3) Map<NodeId, Long> folders,
+    @Added(4) @Nullable Ancestry ancestry) {
   /**
    * Orders the states of one cluster. Two losses from one copy of the controllers may reuse a
    * position, but views go on above those of the state that was adopted. So the revision comes
    * first.
+   *
+   * @param branch of the state's {@link Ancestry}
    */
-  public record Stamp(long revision, Position position) {
+  public record Stamp(long revision, Position position, @Added(1) long branch) {
     public boolean isAfter(Stamp other) {
       return revision != other.revision
           ? revision > other.revision
@@ -51,16 +55,13 @@ public record KeptState(
   }
 
   public static KeptState of(ClusterState state) {
-    var restores = new TreeMap<Integer, Restoration>();
-    state.catalog().entries().forEach(it -> restores.put(it.id(), state.restorationOf(it.id())));
-    restores.values().removeIf(Restoration.NONE::equals);
     var unlisted = new TreeSet<>(state.formerHolders().byNode().keySet());
     state.members().forEach(member -> unlisted.remove(member.id()));
     return new KeptState(
         state.cluster(),
-        new Stamp(state.groups().revision(), state.position()),
+        new Stamp(state.groups().revision(), state.position(), Ancestry.branchOf(state.ancestry())),
         state.catalog(),
-        restores,
+        Definitions.restoresIn(state.catalog(), state::restorationOf),
         state.members(),
         state.draining(),
         Placement.of(state.groups()),
@@ -68,7 +69,19 @@ public record KeptState(
         state.settings(),
         List.copyOf(state.formerHolders().replacedByNode().keySet()),
         List.copyOf(unlisted),
-        state.folders());
+        state.folders(),
+        state.ancestry());
+  }
+
+  public Definitions definitions() {
+    return new Definitions(catalog, restores, settings);
+  }
+
+  /** Whether this state came about by changes to that one. */
+  public boolean follows(Stamp earlier) {
+    return stamp.branch() == earlier.branch()
+        ? stamp.isAfter(earlier)
+        : ancestry != null && ancestry.hasTakenIn(earlier);
   }
 
   /** Whether a command's sender is answered only once its effect is kept. */
@@ -122,6 +135,7 @@ public record KeptState(
         settings,
         replaced,
         unlisted,
-        folders);
+        folders,
+        ancestry);
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.control.admission;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,6 +63,23 @@ class ReadmissionTest {
     start(5, new Log(CLUSTER, 4, new Position(4, 30), changed.voters()));
     settle();
     assertThat(restored.floor().end()).isEqualTo(new Position(4, 30));
+  }
+
+  @Test
+  void oneThatIsShownALaterEraStandsDownUntilALossIsAcceptedAboveIt() {
+    List<Readmission> all = Stream.of(1, 2, 3).map(number -> start(number, CURRENT)).toList();
+    settle();
+    var later = new Position(Position.nextEra(Position.nextEra(CURRENT.term())), 5);
+    all.forEach(each -> each.witness(node(9), new Memory(CLUSTER + 1, later)));
+    assertThat(all).allMatch(Readmission::admitted);
+
+    all.forEach(each -> each.witness(node(9), new Memory(CLUSTER, later)));
+
+    assertThat(all).noneMatch(Readmission::admitted);
+    settle();
+    assertThat(all).noneMatch(Readmission::admitted);
+    all.getFirst().acceptLoss(0);
+    assertThat(Position.eraOf(all.getFirst().floor().term())).isGreaterThan(later.era());
   }
 
   @Test

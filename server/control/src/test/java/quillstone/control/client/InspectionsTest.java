@@ -33,6 +33,15 @@ class InspectionsTest {
   private static final List<NodeId> CONTROLLERS = List.of(node(1), node(2), node(3));
 
   private final World world = new World(1);
+  private List<NodeId> remembered = List.of();
+
+  @Test
+  void aNodeWithNoStateAsksTheControllersOfItsSettingsBesideThoseThatItRemembers() {
+    remembered = List.of(node(4), node(5), node(6));
+    answer(1, null, "n1 waits");
+
+    assertThat(waits()).containsExactly("n1 waits");
+  }
 
   @Test
   void aControllerThatDoesNotVoteIsReportedThoughItAnswersLate() {
@@ -154,6 +163,7 @@ class InspectionsTest {
   private <T> T inspect(BiConsumer<Inspections, CompletableFuture<T>> begin) {
     Boot boot = world.machine(node(0)).start();
     var link = new Link(boot.loop(), boot.network(), CONTROLLERS);
+    link.remember(remembered);
     var inspections = new Inspections(boot.loop(), link, ControlSettings.DEFAULT);
     boot.network()
         .listen(

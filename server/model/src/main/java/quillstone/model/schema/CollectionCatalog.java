@@ -116,6 +116,13 @@ public record CollectionCatalog(
     return copy.build();
   }
 
+  /** With no lineage unsettled, for a comparison. */
+  public CollectionCatalog settled() {
+    var copy = new Draft();
+    copy.unsettled = List.of();
+    return copy.build();
+  }
+
   public CollectionCatalog withFormerNames(Map<String, Integer> newNames) {
     var copy = new Draft();
     copy.formerNames = newNames;
@@ -269,6 +276,7 @@ public record CollectionCatalog(
   /** A copy that is being changed. */
   private final class Draft {
     List<CollectionEntry> entries = entries();
+    List<Integer> unsettled = unsettled();
     Map<String, Integer> formerNames = formerNames();
     @Nullable CopyRecord copyRecord = copyRecord();
     Map<Integer, LineageIdentity> identities = identities();

@@ -369,6 +369,23 @@ class TcpNetworkTest {
   }
 
   @Test
+  void theControllersThatANodeHasComeToKnowCanExpelIt() throws Exception {
+    Address ofE = freeAddress();
+    var founders = controllers(freeAddress(), freeAddress(), freeAddress());
+    Peer a = new Peer("a", freeAddress(), OURS, founders);
+    Peer e = new Peer("e", ofE, THEIRS, founders);
+    List<NodeId> present = List.of(new NodeId("e"));
+    a.tcp.learn(present.getFirst(), ofE);
+
+    a.tcp.followControllers(() -> present, () -> present);
+
+    for (int round = 0; round < 200 && !a.tcp.expelled().isDone(); round++) {
+      a.failToReach(e);
+    }
+    assertThat(a.tcp.expelled()).isDone();
+  }
+
+  @Test
   void aNameStaysWithItsLiveProcessAndPassesOnOnceThatFallsSilent() throws Exception {
     Peer b = new Peer("b", freeAddress());
     Peer first = knowing(b);

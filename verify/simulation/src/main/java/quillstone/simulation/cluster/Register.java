@@ -45,6 +45,10 @@ public final class Register {
   private final List<Entry> log = new ArrayList<>();
   private final Map<NodeId, Voter> voters = new LinkedHashMap<>();
   private final Consumer<Ledger> onCommit;
+
+  /** The controllers that have a log which was given up, and that log. */
+  private final Map<NodeId, Register> leftBehind = new LinkedHashMap<>();
+
   private LedgerMachine truth = newMachine();
   private @Nullable Ledger ledger;
   private @Nullable Voter leader;
@@ -92,6 +96,19 @@ public final class Register {
     return log.size();
   }
 
+  /**
+   * Gives these controllers a log of their own from their next start, as it stands now. They never
+   * learn of a later era, which is the worst that a node can meet.
+   */
+  public void leaveBehind(List<NodeId> controllers) {
+    var lost = new Register(world, founders, isConnected, _ -> {});
+    lost.log.addAll(log);
+    log.forEach(entry -> entry.applyTo(lost.truth));
+    lost.seated = seated;
+    lost.term = term;
+    controllers.forEach(node -> leftBehind.put(node, lost));
+  }
+
   /** Goes on from so many entries, in the era that follows theirs. No controller may be running. */
   void acceptLoss(int kept) {
     log.subList(kept, log.size()).clear();
@@ -121,6 +138,10 @@ public final class Register {
 
   /** The part of a controller that has just started. */
   Consensus join(NodeId node, SimLoop loop) {
+    Register lost = leftBehind.get(node);
+    if (lost != null) {
+      return lost.join(node, loop);
+    }
     var voter = new Voter(node, loop);
     voters.put(node, voter);
     return voter;
