@@ -1,6 +1,5 @@
 package quillstone.consensus;
 
-import quillstone.control.log.Position;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,6 +18,7 @@ import quillstone.control.admission.Floor;
 import quillstone.control.admission.Readmission;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Memory;
+import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DiskGate;
@@ -195,7 +195,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       readmission.acceptLoss(clockMillis);
       // If the clock has gone back, the new era follows one that only the nodes remember.
       Floor floor = readmission.hasAcceptedLoss() ? readmission.floor() : null;
-      long term = Math.max(Position.nextEra(log.term(), clockMillis), floor == null ? 0 : floor.term());
+      long term =
+          Math.max(Position.nextEra(log.term(), clockMillis), floor == null ? 0 : floor.term());
       opened.callGate().consentTo(Position.eraOf(term), log);
     }
     return readmission.hasAcceptedLoss();

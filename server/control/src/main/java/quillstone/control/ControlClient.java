@@ -1,6 +1,5 @@
 package quillstone.control;
 
-import quillstone.control.log.Memory;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -26,6 +25,7 @@ import quillstone.control.client.MemoryFile;
 import quillstone.control.client.Presence;
 import quillstone.control.client.Reads;
 import quillstone.control.client.Submissions;
+import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
@@ -434,19 +434,19 @@ public final class ControlClient implements Controllers {
   private Request heartbeat() {
     KeptState kept = catalogFile.storedOf(memory.cluster());
     return new Request.Heartbeat(
-            self,
-            memory.latest(copy.memory()),
-            copy.memory().position(),
-            submissions.boot(),
-            logEnd,
-            waits.get().stream().limit(MAX_WAITS).toList(),
-            link.configured(),
-            problems(),
-            fitness.get(),
-            unreached,
-            heapBytes,
-            kept == null ? null : kept.stamp(),
-            sampleVitals());
+        self,
+        memory.latest(copy.memory()),
+        copy.memory().position(),
+        submissions.boot(),
+        logEnd,
+        waits.get().stream().limit(MAX_WAITS).toList(),
+        link.configured(),
+        problems(),
+        fitness.get(),
+        unreached,
+        heapBytes,
+        kept == null ? null : kept.stamp(),
+        sampleVitals());
   }
 
   private @Nullable Vitals sampleVitals() {
@@ -571,9 +571,9 @@ public final class ControlClient implements Controllers {
 
   /**
    * A controller may be half of the only majority, so it stays until the other nodes have had time
-   * to hear. Any node stays until it has stored the news, or its next process might join controllers
-   * that have returned with the lost log. It takes no reply meanwhile, and so is like any node that
-   * the news has yet to reach.
+   * to hear. Any node stays until it has stored the news, or its next process might join
+   * controllers that have returned with the lost log. It takes no reply meanwhile, and so is like
+   * any node that the news has yet to reach.
    */
   private void stopAfterLoss(long sinceNanos) {
     boolean mayGo = !self.has(Role.CONTROLLER) && memory.hasStoredEraOfNews();

@@ -1,9 +1,5 @@
 package quillstone.control;
 
-import quillstone.model.cluster.FeatureVersion;
-import quillstone.model.cluster.HealthProblem;
-import quillstone.control.server.Latecomers;
-import quillstone.control.log.Memory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -14,18 +10,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Consensus;
+import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.server.Attendance;
 import quillstone.control.server.Caretaker;
 import quillstone.control.server.CatalogRecovery;
 import quillstone.control.server.ControllerGroup;
+import quillstone.control.server.Latecomers;
 import quillstone.control.server.LedgerMachine;
 import quillstone.control.server.LogTail;
 import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
 import quillstone.control.server.Succession;
+import quillstone.control.state.Ancestry;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.ControllerSet;
 import quillstone.control.state.KeptState;
@@ -33,6 +32,8 @@ import quillstone.control.state.Ledger;
 import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
@@ -235,7 +236,10 @@ public final class Controller {
 
   private boolean acceptLoss(Request.AcceptLoss order) {
     Ledger inDoubt = ledgerInDoubt();
-    boolean endsWait = inDoubt != null ? recovery.giveUp(order.without(), inDoubt) : latecomers.giveUp(order.without());
+    boolean endsWait =
+        inDoubt != null
+            ? recovery.giveUp(order.without(), inDoubt)
+            : latecomers.giveUp(order.without());
     return consensus.acceptLoss(order.clockMillis()) || endsWait;
   }
 
@@ -293,7 +297,7 @@ public final class Controller {
         && ledger != null
         && inDoubt
         && heartbeat.memory().position().era() < publisher.position().era()
-        && heartbeat.member().featureVersion() >= FeatureVersion.ANCESTRY) {
+        && heartbeat.member().featureVersion() >= Ancestry.FEATURE_VERSION) {
       // It gets no state yet, and must not take one from controllers that return with the lost log.
       replies.send(from, referralBy(ledger));
     }

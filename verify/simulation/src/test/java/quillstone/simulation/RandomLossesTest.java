@@ -1,9 +1,5 @@
 package quillstone.simulation;
 
-import quillstone.simulation.cluster.SimNode;
-import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.Prover;
-import quillstone.model.freshness.Evidence;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
@@ -37,17 +33,21 @@ import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
-import quillstone.model.store.CollectionAdmin;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Prover;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
+import quillstone.simulation.cluster.SimNode;
 
 /**
  * Changes of the controllers, old copies of their log, accepted losses, and controllers and data

@@ -260,7 +260,9 @@ public final class Readmission {
     return own != null && own.cluster() == memory.cluster() && era > Position.eraOf(own.term());
   }
 
-  /** Asks again, as after a start. The log stays open, and the floor rises to what is remembered. */
+  /**
+   * Asks again, as after a start. The log stays open, and the floor rises to what is remembered.
+   */
   private void standDown() {
     admitted = false;
     lossAccepted = false;

@@ -1,7 +1,5 @@
 package quillstone.control.client;
 
-import quillstone.control.state.Ancestry;
-import quillstone.control.state.CatalogQuorum;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,15 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
-import quillstone.control.shards.Group;
+import quillstone.control.state.Ancestry;
+import quillstone.control.state.CatalogQuorum;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.KeptState;
 import quillstone.control.wire.KeepMessage;
 import quillstone.model.cluster.FeatureVersion;
-import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.cluster.Role;
-import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 
@@ -119,13 +115,15 @@ public final class CatalogFence {
       case KeepMessage.Behind(long number) -> offer(number, from);
       case KeepMessage.Offer offer -> {
         if (isOfThisEra(offer.state().stamp().position())
- && offer.state().stamp().branch() == Ancestry.branchOf(copy.state().ancestry())) {
+            && offer.state().stamp().branch() == Ancestry.branchOf(copy.state().ancestry())) {
           file.keep(offer.state());
         }
       }
       case KeepMessage.Kept(long number) -> {
         Pending fence = pending.get(number);
-        if (fence != null && fence.kept.add(from) && fence.quorum.isStoredBy(fence.kept::contains)) {
+        if (fence != null
+            && fence.kept.add(from)
+            && fence.quorum.isStoredBy(fence.kept::contains)) {
           pending.remove(number);
           fence.result.complete(null);
         }

@@ -1,7 +1,5 @@
 package quillstone.control.client;
 
-import quillstone.control.state.Delta;
-import quillstone.control.state.Ancestry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Position;
 import quillstone.control.log.StoredFormat;
+import quillstone.control.state.Ancestry;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.Delta;
 import quillstone.control.state.KeptState;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
@@ -129,7 +129,9 @@ public final class CatalogFile {
 
   /** A node's own state may lag what it was offered, or what it stored before it started. */
   private static boolean isBehind(KeptState.Stamp next, KeptState.Stamp last) {
-    return last.branch() == next.branch() && last.isAfter(next) && last.position().reaches(next.position());
+    return last.branch() == next.branch()
+        && last.isAfter(next)
+        && last.position().reaches(next.position());
   }
 
   private void proceed() {

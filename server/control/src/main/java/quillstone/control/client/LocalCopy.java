@@ -1,6 +1,5 @@
 package quillstone.control.client;
 
-import quillstone.control.state.Ancestry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
+import quillstone.control.state.Ancestry;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Delta;
 import quillstone.model.cluster.Member;

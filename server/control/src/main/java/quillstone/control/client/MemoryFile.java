@@ -115,8 +115,7 @@ public final class MemoryFile {
    */
   public void keep(Memory held, Runnable onStored) {
     Memory current = latest(held);
-    boolean rests =
-        loop.nanos() - restUntilNanos < 0 && current.position().era() == eraOfLastWrite;
+    boolean rests = loop.nanos() - restUntilNanos < 0 && current.position().era() == eraOfLastWrite;
     if (writing || rests || stored.position().reaches(current.position())) {
       return;
     }

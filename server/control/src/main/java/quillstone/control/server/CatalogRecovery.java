@@ -1,11 +1,7 @@
 package quillstone.control.server;
 
-import quillstone.model.cluster.Member;
-import quillstone.control.state.Definitions;
-import quillstone.control.state.CatalogQuorum;
-import quillstone.control.state.Ancestry;
-import java.util.random.RandomGenerator;
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +10,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.shards.Placement;
+import quillstone.control.state.Ancestry;
+import quillstone.control.state.CatalogQuorum;
 import quillstone.control.state.Command;
+import quillstone.control.state.Definitions;
 import quillstone.control.state.KeptState;
 import quillstone.control.state.KeptState.Stamp;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 
 /**
@@ -30,8 +31,8 @@ import quillstone.model.cluster.NodeId;
  * adopt it. Until then no node joins and no command is taken, so nothing goes by the old catalog.
  *
  * <p>It waits for the {@link CatalogQuorum} of the latest state found so far. A node with no file
- * says nothing about what it had, so the others of its set must all speak, unless the operator gives
- * them up. Nodes that start later are {@link Latecomers}. Owned by the controller's loop.
+ * says nothing about what it had, so the others of its set must all speak, unless the operator
+ * gives them up. Nodes that start later are {@link Latecomers}. Owned by the controller's loop.
  */
 public final class CatalogRecovery {
   private static final int MAX_NAMED = 10;
@@ -133,7 +134,8 @@ public final class CatalogRecovery {
       recall.accept(ahead.get());
     } else if (latest == null && predates && !keepsStates(ledger)) {
       waived = true;
-    } else if (quorum(ledger).isAllOf(heard::containsKey) || (hasGivenTime() && awaited(ledger).isEmpty())) {
+    } else if (quorum(ledger).isAllOf(heard::containsKey)
+        || (hasGivenTime() && awaited(ledger).isEmpty())) {
       conclude(ledger);
     } else {
       return;
@@ -164,7 +166,7 @@ public final class CatalogRecovery {
   private boolean isUpgraded(Ledger ledger) {
     return members(ledger).stream()
         .allMatch(
-            it -> versions.getOrDefault(it.id(), it.featureVersion()) >= FeatureVersion.ANCESTRY);
+            it -> versions.getOrDefault(it.id(), it.featureVersion()) >= Ancestry.FEATURE_VERSION);
   }
 
   private Command withAncestry(Command.Adopt adopt, Ledger ledger) {

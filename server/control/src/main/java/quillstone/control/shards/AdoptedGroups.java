@@ -1,9 +1,9 @@
 package quillstone.control.shards;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import quillstone.control.shards.Seat.Status;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;

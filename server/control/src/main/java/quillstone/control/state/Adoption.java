@@ -1,15 +1,15 @@
 package quillstone.control.state;
 
-import quillstone.control.shards.ShardOutcome;
-import quillstone.control.shards.ShardLifecycle;
-import java.util.HashSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import quillstone.control.shards.AdoptedGroups;
 import quillstone.control.shards.ShardLedger;
+import quillstone.control.shards.ShardLifecycle;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Ledger.Enrolment;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -53,20 +53,19 @@ final class Adoption {
       after = withDefinitionsOf(kept, old);
       shards =
           AdoptedGroups.seatLate(
-              shards,
-              kept.placements(),
-              kept.stamp().revision(),
-              unopened(kept),
-              firstView);
+              shards, kept.placements(), kept.stamp().revision(), unopened(kept), firstView);
     }
     // A node that has started since has spoken for its disk, and one that was struck off has none.
     List<NodeId> absent =
         dataNodes(kept).stream()
             .filter(node -> !old.shards().hasStartedSince(node, firstView))
-            .filter(node -> old.roster().containsKey(node) || !old.shards().logs().containsKey(node))
+            .filter(
+                node -> old.roster().containsKey(node) || !old.shards().logs().containsKey(node))
             .toList();
     ShardSet added = after.catalog().shards().minus(old.catalog().shards());
-    shards = AdoptedGroups.noteLateHolders(shards, kept.placements(), absent, kept.replaced(), kept.folders(), added);
+    shards =
+        AdoptedGroups.noteLateHolders(
+            shards, kept.placements(), absent, kept.replaced(), kept.folders(), added);
     return new Ledger.Applied(withHolders(after.with(shards), kept).with(ancestry), Ledger.DONE);
   }
 

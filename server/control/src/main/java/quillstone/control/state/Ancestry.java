@@ -19,6 +19,9 @@ import quillstone.control.state.KeptState.Stamp;
  * @param basis the last that was taken
  */
 public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis basis) {
+  /** From here on an accepted loss records one. */
+  public static final int FEATURE_VERSION = 9;
+
   /** Every node is sent them. A state of a branch that has dropped out is judged again. */
   private static final int MAX_BRANCHES = 16;
 
@@ -26,7 +29,8 @@ public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis b
    * A state that the controllers have taken their {@link Definitions} from.
    *
    * @param digest of its definitions
-   * @param resultDigest of the ledger's just afterwards, which shows whether they have changed since
+   * @param resultDigest of the ledger's just afterwards, which shows whether they have changed
+   *     since
    */
   public record Basis(Stamp stamp, long digest, long resultDigest) {}
 

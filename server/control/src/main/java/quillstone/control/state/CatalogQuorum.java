@@ -9,7 +9,8 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 
 /**
- * The data nodes that must store a change of the catalog, and those that must be heard after a loss.
+ * The data nodes that must store a change of the catalog, and those that must be heard after a
+ * loss.
  *
  * <p>Invariant: by one state the two meet, since a change needs two of some set, and a loss all but
  * one of every set. A change may have been stored by sets that the state at hand does not know,

@@ -54,8 +54,7 @@ public record Definitions(
     byte[] bytes =
         CODEC.encode(new Definitions(catalog.withEntries(opened).settled(), restores, settings));
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
-          .getLong();
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java has SHA-256", e);
     }

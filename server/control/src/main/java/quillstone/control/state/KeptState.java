@@ -1,9 +1,9 @@
 package quillstone.control.state;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.placement.PlacementSettings;
 import quillstone.control.shards.Group;

@@ -1,6 +1,7 @@
 package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
 import java.util.Collections;
@@ -14,7 +15,6 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
-import quillstone.control.shards.ShardLifecycle;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
@@ -44,6 +44,7 @@ import quillstone.model.wire.Added;
  *     leader goes by it, since an earlier release's snapshot lacks it
  * @param holds what keeps replicas where they are
  * @param controllers null while they are those that founded the cluster
+ * @param ancestry null unless a loss has been accepted
  */
 public record Ledger(
     long cluster,
@@ -58,7 +59,8 @@ public record Ledger(
     @Added(43) @Nullable SigningKey signingKey,
     @Added(44) KeptState.@Nullable Stamp lostAfter,
     @Added(45) List<Hold> holds,
-    @Added(46) @Nullable ControllerSet controllers) {
+    @Added(46) @Nullable ControllerSet controllers,
+    @Added(47) @Nullable Ancestry ancestry) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -98,6 +100,7 @@ public record Ledger(
             null,
             null,
             List.of(),
+            null,
             null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
@@ -154,7 +157,8 @@ public record Ledger(
       case Command.EndRestore(int collection) -> endRestore(collection);
       case Command.Configure change -> configure(change);
       case Command.AdoptSigningKey(SigningKey key) -> adopt(key);
-      case Command.Adopt adopt -> adopt(adopt);
+      case Command.Adopt adopt -> Adoption.apply(adopt, this);
+      case Command.AdoptLate adopt -> Adoption.apply(adopt, this);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.DrainAll all -> drainAll(all);
@@ -188,23 +192,41 @@ public record Ledger(
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
     var copy = new Draft(with(shards.afterLostEntries(new Groups(view, renewed))));
     copy.lostAfter =
-        lostAfter == null ? new KeptState.Stamp(groups().revision(), lastKept) : lostAfter;
+        lostAfter == null
+            ? new KeptState.Stamp(groups().revision(), lastKept, Ancestry.branchOf(ancestry))
+            : lostAfter;
     Ledger after = copy.build();
     return featureVersion() < FeatureVersion.KEPT_CATALOG ? after.withForgottenCopies() : after;
   }
 
-  private Applied adopt(Command.Adopt adopt) {
-    if (adopt.revision() != groups().revision()) {
-      return rejected("the cluster has gone on since");
-    }
-    Ledger after =
-        adopt.kept() == null
-            ? with(ShardLifecycle.renew(shards, ShardSet.EMPTY))
-            : Adoption.of(adopt.kept(), this);
-    return new Applied(adopt.whole() ? after : after.withForgottenCopies(), DONE);
+  /** With these members, as of an adopted state. Holds are from before it. */
+  Ledger afterLoss(Map<NodeId, Enrolment> members) {
+    var copy = new Draft(this);
+    copy.roster = members;
+    copy.holds = List.of();
+    return copy.build();
   }
 
-  private Ledger withForgottenCopies() {
+  Ledger with(Definitions taken) {
+    var restores = new TreeMap<>(taken.restores());
+    Restoration first =
+        requireNonNullElse(restores.remove(founding.firstShard()), Restoration.NONE);
+    var copy = new Draft(this);
+    copy.restoring = first.running();
+    copy.restore = first.restore();
+    copy.laterRestores = Collections.unmodifiableMap(restores);
+    copy.settings = Collections.unmodifiableMap(taken.settings());
+    copy.changedCatalog = taken.catalog().equals(catalog()) ? changedCatalog : taken.catalog();
+    return copy.build();
+  }
+
+  Ledger with(@Nullable Ancestry latest) {
+    var copy = new Draft(this);
+    copy.ancestry = latest;
+    return copy.build();
+  }
+
+  Ledger withForgottenCopies() {
     return changedCatalog == null ? this : with(ForgottenCopies.afterLoss(this));
   }
 
@@ -479,7 +501,7 @@ public record Ledger(
     return new Applied(this, new ShardOutcome.Rejected(why));
   }
 
-  private Ledger with(ShardLedger changed) {
+  Ledger with(ShardLedger changed) {
     var copy = new Draft(this);
     copy.shards = changed;
     return copy.build();
@@ -489,7 +511,7 @@ public record Ledger(
     return changed.equals(changedCatalog) ? this : with(shards, changed, laterRestores);
   }
 
-  private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
+  Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
     var edited = new TreeMap<>(roster);
     edit.accept(edited);
     var copy = new Draft(this);
@@ -513,6 +535,7 @@ public record Ledger(
     KeptState.@Nullable Stamp lostAfter;
     List<Hold> holds;
     @Nullable ControllerSet controllers;
+    @Nullable Ancestry ancestry;
     final long revision;
 
     Draft(Ledger original) {
@@ -529,6 +552,7 @@ public record Ledger(
       lostAfter = original.lostAfter;
       holds = original.holds;
       controllers = original.controllers;
+      ancestry = original.ancestry;
       revision = original.groups().revision();
     }
 
@@ -546,7 +570,8 @@ public record Ledger(
           signingKey,
           shards.groups().revision() == revision ? lostAfter : null,
           holds,
-          controllers);
+          controllers,
+          ancestry);
     }
   }
 }

@@ -1,8 +1,8 @@
 package quillstone.control.wire;
 
-import quillstone.control.log.Memory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Memory;
 import quillstone.control.log.Standing;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Delta;

@@ -1,6 +1,5 @@
 package quillstone.control.admission;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.control.Fleet;
 import quillstone.control.admission.Readmission.Log;

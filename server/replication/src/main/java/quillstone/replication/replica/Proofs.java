@@ -1,7 +1,5 @@
 package quillstone.replication.replica;
 
-import quillstone.control.shards.Groups;
-import quillstone.control.shards.Group;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
