@@ -60,7 +60,7 @@ class RandomLossesTest {
   private static final List<NodeId> SECOND = ids("n", "o", "p");
   private static final List<NodeId> OLD = List.of(A, B, C);
   private static final List<NodeId> NEW = List.of(D, E, new NodeId("f"));
-  private static final Pattern EXIT = Pattern.compile("(\\w+) (has acted on|could not join)");
+  private static final Pattern EXIT = Pattern.compile("(\\w+) has acted on");
 
   private final Script script = new Script(shape());
   private final SimCluster cluster = script.cluster;

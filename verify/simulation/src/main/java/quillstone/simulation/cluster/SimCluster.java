@@ -1,6 +1,7 @@
 package quillstone.simulation.cluster;
 
 import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -8,6 +9,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,6 +47,7 @@ public final class SimCluster {
   private final List<NodeId> isolated = new ArrayList<>();
   private final List<BiPredicate<NodeId, NodeId>> severed = new ArrayList<>();
   private final List<NodeId> destroyed = new ArrayList<>();
+  private final Set<NodeId> refusedCatalogs = new TreeSet<>();
   private final boolean restoring;
   private Consumer<SimNode> onServing = _ -> {};
   private Consumer<Change> onStored = _ -> {};
@@ -183,6 +187,25 @@ public final class SimCluster {
     stopped.forEach(this::start);
   }
 
+  /** The node exits, since its stored catalog conflicts, and a supervisor starts it again. */
+  void refuseCatalogOf(NodeId id) {
+    world.trace(() -> id + " is refused for its catalog");
+    refusedCatalogs.add(id);
+    world.after(0, () -> world.machine(id).crash());
+    world.after(300 * MILLIS, () -> start(id));
+  }
+
+  /** The data nodes that have been refused so, or that run and have not joined. */
+  public List<NodeId> keptFromJoining() {
+    return shape.withRole(Role.DATA).stream()
+        .filter(
+            id -> {
+              SimNode node = node(id);
+              return node == null ? refusedCatalogs.contains(id) : node.data() == null;
+            })
+        .toList();
+  }
+
   public void shiftTimeOfDay(Duration by) {
     timeOfStart = timeOfStart.plus(by);
   }
@@ -263,6 +286,7 @@ public final class SimCluster {
   }
 
   void serving(SimNode node) {
+    refusedCatalogs.remove(node.id());
     onServing.accept(node);
   }
 

@@ -110,7 +110,10 @@ public final class SimNode {
         control.joined(),
         _ -> serve(),
         refusal -> {
-          throw new IllegalStateException(member.id() + " could not join", refusal);
+          if (!String.valueOf(refusal.getMessage()).contains("accept-loss --without")) {
+            throw new IllegalStateException(member.id() + " could not join", refusal);
+          }
+          cluster.refuseCatalogOf(member.id());
         });
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.Ledger;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.document.Requester;
@@ -56,6 +57,7 @@ public final class Overrides {
     this.work = work;
     copy = cluster.register().length();
     trustWhereStuck(List.of());
+    giveUpRefusedCatalogs();
   }
 
   /** Tells up to three losses, and ends with every node and disk back. */
@@ -161,6 +163,26 @@ public final class Overrides {
       world.runFor(SERVICE_NANOS);
       work.run();
     }
+  }
+
+  /**
+   * That excuses no loss: a catalog can conflict only if a node was given up or went back before.
+   */
+  private void giveUpRefusedCatalogs() {
+    Ledger ledger = cluster.register().ledger();
+    List<NodeId> nodes = cluster.keptFromJoining();
+    if (ledger != null
+        && ledger.ancestry() != null
+        && ledger.lostAfter() == null
+        && !nodes.isEmpty()) {
+      cluster.running().stream()
+          .filter(node -> isController(node.id()))
+          .forEach(
+              node -> {
+                var _ = node.control().acceptLoss(Requester.INSIDE, 0, nodes, SECONDS);
+              });
+    }
+    world.after(SECONDS, this::giveUpRefusedCatalogs);
   }
 
   /** Overrides each group that has had no majority, and no change, since the last look. */
