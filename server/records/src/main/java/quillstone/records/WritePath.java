@@ -7,6 +7,7 @@ import quillstone.api.index.DynamicDocuments;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.records.backup.RestoreGate;
+import quillstone.records.backup.RestoredTies;
 import quillstone.records.backup.RestoringReads;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.CollectionService.Entrance;
@@ -43,6 +44,8 @@ public final class WritePath {
         new LineageDocuments(entry, means.documents(), service::catalog, service.finished(), nanos);
     // Nothing vouches for a document that a pending join would take down.
     path = new JoinGate(path, id, means.documents(), service::catalog, nanos);
+    // A feed that is replayed during a restore undoes nothing that the backup has.
+    path = new RestoredTies(path);
     // A write that could lose to a restore's copy is refused.
     path = new RestoreGate(path, means.controllers(), id);
     if (entrance == Entrance.ON_SITE) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -273,6 +274,72 @@ class RestoreSafetyTest {
             .formatted(first.get("next").asText(), first.get("chain").asText());
     assertThat(one.http().get(next).text()).contains("begin the list again");
     assertThat(run("receipts", "walked").expectSuccess()).contains("early");
+  }
+
+  @Test
+  void aVersionedWriteDuringARestoreEndsAsIfTheBackupHadComeFirst() {
+    String five = "?version=5&version_type=external";
+    one.ok("PUT /feed", "{'settings':{'number_of_shards':2}}");
+    List<String> ids = IntStream.range(0, 6).mapToObj(Integer::toString).toList();
+    for (String id : ids) {
+      one.ok("PUT /feed/_doc/redacted" + id + five, "{'title':'minor'}");
+      one.ok("POST /feed/_update/redacted" + id, "{'doc':{'title':'redacted'}}");
+      one.ok("PUT /feed/_doc/deleted" + id + five, "{'title':'minor'}");
+      one.ok("DELETE /feed/_doc/deleted" + id, "");
+      one.ok("PUT /feed/_doc/edited" + id + five, "{'title':'minor'}");
+    }
+    Path backup = folder.resolve("feed");
+    run("backup", "feed", backup).expectSuccess();
+    run("restore", "feed-2", backup, NO_LIST, "--part=1/2").expectSuccess();
+
+    var answers = new TreeSet<Integer>();
+    for (String id : ids) {
+      for (String kind : List.of("redacted", "deleted")) {
+        answers.add(one.send("PUT /feed-2/_doc/" + kind + id + five, "{'title':'minor'}").status());
+      }
+      one.ok("PUT /feed-2/_doc/edited" + id + five + "_gte", "{'title':'amended'}");
+    }
+    run("restore", "feed-2", backup, NO_LIST, "--part=2/2").expectSuccess();
+
+    assertThat(answers).containsExactly(201, 409);
+    assertThat(one.ids("feed-2", "{'query':{'match':{'title':'minor'}}}")).isEmpty();
+    assertThat(one.ids("feed-2", "{'query':{'match':{'title':'redacted'}}}")).hasSize(6);
+    assertThat(one.ids("feed-2", "{'query':{'match':{'title':'amended'}}}")).hasSize(6);
+  }
+
+  @Test
+  void aTakenDownDocumentNeitherAddsAFieldToAnotherMappingNorIsRefusedByOne() throws IOException {
+    one.ok("PUT /minors", "{'mappings':{'dynamic':false}}");
+    one.ok("PUT /minors/_doc/1", "{'age':40}");
+    one.ok("PUT /minors/_doc/2", "{'age':'twelve','janedoe':1}");
+    Path backup = folder.resolve("minors");
+    Path list = folder.resolve("minors.ndjson");
+    run("backup", "minors", backup).expectSuccess();
+    one.ok("POST /minors/_takedown/2", "");
+    run("receipts", "minors", "--out", list).expectSuccess();
+    Path mapping =
+        Files.writeString(
+            folder.resolve("minors.json"),
+            "{\"dynamic\":true,\"properties\":{\"age\":{\"type\":\"long\"}}}");
+
+    run("restore", "minors-2", backup, "--takedowns", list, "--mapping", mapping).expectSuccess();
+
+    assertThat(one.ids("minors-2", "")).containsExactly("1");
+    assertThat(one.http().get("/minors-2/_mapping").text()).doesNotContain("janedoe");
+  }
+
+  @Test
+  void aListIsNotReplacedByThatOfAnotherLineage() {
+    Path list = folder.resolve("shared.ndjson");
+    for (String index : List.of("bonds", "notes")) {
+      one.ok("PUT /" + index, "");
+      one.ok("POST /" + index + "/_takedown/1", "");
+    }
+    run("receipts", "bonds", "--out", list).expectSuccess();
+
+    assertThat(run("receipts", "notes", "--out", list).output()).contains("the list of bonds");
+
+    assertThat(list).content().contains("bonds");
   }
 
   private Path backUp(String index, int documents) {

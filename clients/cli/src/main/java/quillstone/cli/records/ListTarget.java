@@ -34,7 +34,11 @@ record ListTarget(Client client, @Nullable String relative) {
     }
     String path = client.collectionPath() + "/_takedowns/origin?incomplete=true";
     Origin here = Export.originIn(Connection.expectOk(Patience.ask(client, path)));
-    Origin ofList = Export.originIn(origin);
+    return fits(Export.originIn(origin), here, namesake);
+  }
+
+  /** Whether an id means the same in a list of that origin as in the index. */
+  static boolean fits(Origin ofList, Origin here, boolean namesake) {
     return here.lineage().overlaps(ofList.lineage())
         || (namesake && (here.lineage().isEmpty() || !here.cluster().equals(ofList.cluster())));
   }

@@ -39,7 +39,7 @@ import quillstone.records.backup.Origin;
 public final class ReceiptsCommand implements Callable<Integer> {
   private static final int MAX_TRIES = 5;
 
-  private record Written(long count, Origin origin) {}
+  private record Written(long count, Origin origin, String collection) {}
 
   @Mixin final Connection connection = new Connection();
 
@@ -96,7 +96,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
       Written written = write(session, object.stream(), ids);
       TextLines earlier = object.earlier();
       if (earlier != null) {
-        requireNothingLost(earlier, ids);
+        requireNothingLost(earlier, ids, written);
       }
       object.commit();
       return written;
@@ -127,7 +127,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
       if (out == null) {
         print(list);
       } else {
-        save(list, ids, out);
+        save(list, ids, written, out);
       }
       return written;
     }
@@ -144,11 +144,12 @@ public final class ReceiptsCommand implements Callable<Integer> {
     }
   }
 
-  private void save(InputStream list, IdDifference ids, Path out) throws IOException {
+  private void save(InputStream list, IdDifference ids, Written written, Path out)
+      throws IOException {
     Path file = file(out);
     try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
       if (Files.isRegularFile(out)) {
-        requireNothingLost(new TextLines(out), ids);
+        requireNothingLost(new TextLines(out), ids, written);
       }
       OperatorFiles.replaceShared(out, list);
     }
@@ -166,11 +167,12 @@ public final class ReceiptsCommand implements Callable<Integer> {
               ids.addListed(id);
               count.incrementAndGet();
             });
-    return new Written(count.get(), origin);
+    return new Written(count.get(), origin, session.collection());
   }
 
   /** A takedown is for good, so a list that has lost one is not the earlier list's successor. */
-  private void requireNothingLost(TextLines lines, IdDifference ids) throws IOException {
+  private void requireNothingLost(TextLines lines, IdDifference ids, Written written)
+      throws IOException {
     String earlier = lines.name();
     TakedownList.Seal seal;
     try {
@@ -184,6 +186,17 @@ public final class ReceiptsCommand implements Callable<Integer> {
     if (incomplete && seal != null) {
       throw new IOException(
           earlier + " was left as it is, since it is a whole list: give --incomplete another file");
+    }
+    Origin ofEarlier = seal == null ? null : seal.origin();
+    if (seal != null
+        && ofEarlier != null
+        && !ofEarlier.lineage().isEmpty()
+        && !ListTarget.fits(
+            ofEarlier, written.origin, seal.collection().equals(written.collection))) {
+      throw new IOException(
+          Terminal.safe(
+              "%s was left as it is, since it is the list of %s, which does not share its takedowns with this %s: give each lineage a file of its own"
+                  .formatted(earlier, seal.collection(), written.collection)));
     }
     var lost = new AtomicLong();
     var first = new AtomicReference<String>();

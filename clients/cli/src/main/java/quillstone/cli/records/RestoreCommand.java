@@ -1,6 +1,7 @@
 package quillstone.cli.records;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -215,20 +216,37 @@ public final class RestoreCommand implements Callable<Integer> {
         verified = true;
       }
       earlier.compare(ParallelWork.localParallel());
+      IdSet takenDown = takenDownIds(earlier, existing);
       Mapping grown =
-          mapping.grownBy(backup, existing == null ? mapping.definition() : session.mapping());
+          mapping.grownBy(
+              backup, takenDown, existing == null ? mapping.definition() : session.mapping());
       earlier.forEach(
           parallel == null ? LEAST_WRITERS : parallel,
           some -> source.requireHarmless(session, some));
       if (existing != null) {
-        fill(existing, backup, earlier, grown);
+        fill(existing, backup, earlier, takenDown, grown);
         return;
       }
       source.createIndex(session, mapping.definition());
       try (var created = new Session(connection)) {
-        fill(open(created, source, mapping), backup, earlier, grown);
+        fill(open(created, source, mapping), backup, earlier, takenDown, grown);
       }
     }
+  }
+
+  /** Under another mapping, their documents must neither add a field nor be refused by one. */
+  private IdSet takenDownIds(EarlierTakedowns earlier, @Nullable RestoreRequests existing)
+      throws IOException, InterruptedException {
+    var ids = new IdSet.Builder();
+    if (otherMapping != null) {
+      earlier.forEach(1, some -> some.forEach(takedown -> ids.add(takedown.id())));
+      if (existing != null) {
+        var _ =
+            Export.begin(existing.session(), "/_takedowns", true)
+                .writeList(OutputStream.nullOutputStream(), ids::add);
+      }
+    }
+    return ids.build();
   }
 
   private RestoreRequests open(Session session, RestoreSource source, RestoredMapping mapping)
@@ -240,7 +258,11 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void fill(
-      RestoreRequests requests, Backup backup, EarlierTakedowns earlier, @Nullable Mapping grown)
+      RestoreRequests requests,
+      Backup backup,
+      EarlierTakedowns earlier,
+      IdSet takenDown,
+      @Nullable Mapping grown)
       throws IOException, InterruptedException {
     Manifest manifest = backup.manifest();
     Session session = requests.session();
@@ -280,7 +302,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 shard -> new Place(name, shard, progress.nextBundles().getOrDefault(shard, 0)))
             .toList();
     int ofEach = Math.max(1, writers / Math.max(1, places.size()));
-    var restorer = new ShardRestorer(requests, backup, otherMapping != null, ofEach, tally);
+    var restorer =
+        new ShardRestorer(requests, backup, otherMapping != null, takenDown, ofEach, tally);
     ParallelWork.forEach(places.size(), writers, i -> restorer.restore(places.get(i)));
     if (part == null || requests.isRestored()) {
       requests.endRestore();

@@ -62,13 +62,13 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, int fo
   }
 
   /**
-   * Fails if a document of the backup does not fit another mapping. It gives that with the fields
-   * which the documents add, or null if they add none.
+   * Fails if a document of the backup that is not taken down does not fit another mapping. It gives
+   * that with the fields which the documents add, or null if they add none.
    *
    * <p>The first value of a field decides its type. So fields are added in the backup's order,
    * which is the same for every command, and the index must get them before any document.
    */
-  @Nullable Mapping grownBy(Backup backup, JsonNode start)
+  @Nullable Mapping grownBy(Backup backup, IdSet takenDown, JsonNode start)
       throws IOException, InterruptedException {
     if (!isOther) {
       return null;
@@ -82,13 +82,14 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, int fo
             checkPuts(
                 backup,
                 shard,
+                takenDown,
                 put -> {
                   if (growth.lacksFieldsOf(put)) {
                     adding.add(shard);
                   }
                 }));
     for (int shard : adding) {
-      checkPuts(backup, shard, growth::admit);
+      checkPuts(backup, shard, takenDown, growth::admit);
     }
     return adding.isEmpty() ? null : growth.mapping;
   }
@@ -115,14 +116,14 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, int fo
     }
   }
 
-  private void checkPuts(Backup backup, int shard, Consumer<Write> check)
+  private void checkPuts(Backup backup, int shard, IdSet takenDown, Consumer<Write> check)
       throws IOException, InterruptedException {
     backup.read(
         shard,
         (_, bundle) -> {
           for (Write write : bundle.writes()) {
             try {
-              if (write.action() == Action.PUT) {
+              if (write.action() == Action.PUT && !takenDown.has(write.id())) {
                 check.accept(write);
               }
             } catch (ApiException e) {

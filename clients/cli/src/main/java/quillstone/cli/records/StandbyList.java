@@ -80,7 +80,7 @@ record StandbyList(Connection site, JsonNode held) {
   }
 
   /** Nothing tells whether a restored cluster took the first one's place, or was a drill. */
-  private void requireDescent(@Nullable Origin ofBackup, boolean ofSuccessor) throws IOException {
+  void requireDescent(@Nullable Origin ofBackup, boolean ofSuccessor) throws IOException {
     String cluster = held.path("of_cluster").asText();
     if (ofBackup == null || ofBackup.cluster().equals(cluster)) {
       return;
