@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -80,7 +81,9 @@ public final class Keyring {
   public void addNode(String node, String... hosts) throws IOException {
     var names = new LinkedHashSet<GeneralName>();
     Path earlier = nodeFolder(node).resolve(NodeCredentials.CERTIFICATE);
+    FormerAuthorities former = FormerAuthorities.NONE;
     if (Files.exists(earlier)) {
+      former = formerAuthoritiesOf(nodeFolder(node));
       names.addAll(HostNames.in(Pem.read(earlier, X509CertificateHolder.class)));
     }
     Stream.of(hosts).map(HostNames::of).forEach(names::add);
@@ -91,10 +94,28 @@ public final class Keyring {
         Authority.read(authorityCertificate(), authorityKey()).issue(node, names);
     Path own = privateFolder(nodeFolder(node));
     OperatorFiles.replaceSecret(own.resolve(NodeCredentials.KEY), identity.keyPem());
-    OperatorFiles.replace(own.resolve(NodeCredentials.CERTIFICATE), identity.certificatePem());
+    OperatorFiles.replace(
+        own.resolve(NodeCredentials.CERTIFICATE), former.above(identity.certificatePem()));
     OperatorFiles.replace(
         own.resolve(NodeCredentials.AUTHORITY), Files.readAllBytes(authorityCertificate()));
     OperatorFiles.replace(own.resolve(NodeCredentials.API_KEYS), apiKeys().toJson());
+  }
+
+  /** Those that the node's certificate names, and its signer if that is no longer the authority. */
+  private FormerAuthorities formerAuthoritiesOf(Path own) throws IOException {
+    Path file = own.resolve(NodeCredentials.CERTIFICATE);
+    Path trusted = own.resolve(NodeCredentials.AUTHORITY);
+    FormerAuthorities former = FormerAuthorities.in(file);
+    X509Certificate certificate = Pem.readCertificates(file)[0];
+    if (!Files.exists(trusted)
+        || TlsIdentity.isSigned(certificate, Pem.readCertificates(authorityCertificate())[0])) {
+      return former;
+    }
+    return Stream.of(Pem.readCertificates(trusted))
+        .filter(signer -> TlsIdentity.isSigned(certificate, signer))
+        .findFirst()
+        .map(former::and)
+        .orElse(former);
   }
 
   /** Makes the authority's certificate and every node's anew, for the same hosts. */

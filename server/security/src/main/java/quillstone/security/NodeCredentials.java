@@ -51,7 +51,7 @@ public final class NodeCredentials {
     return () -> certificate.served().https;
   }
 
-  /** Why peers and clients would refuse a new connection, if the certificates' dates say so. */
+  /** Why a new connection may be refused: the certificates' dates, or files that are not in use. */
   public Optional<String> certificateFault() {
     return certificate.faultAt(Instant.now());
   }
@@ -65,7 +65,7 @@ public final class NodeCredentials {
    * Starts to follow the node's list of keys and the cluster's revocations. Call it once.
    *
    * @param disk keeps the revocations
-   * @param members in an order that all nodes share, and empty until this one has joined
+   * @param members in an order that all nodes share, and until this one has joined a few others
    */
   public Authenticator authenticate(
       Loop loop,

@@ -31,6 +31,7 @@ final class TlsIdentity {
   final SslContext dialledLinks;
   final SslContext https;
   private final PrivateKey key;
+  private final FormerAuthorities former;
 
   TlsIdentity(Path folder, NodeId self) throws IOException {
     X509Certificate[] chain = Pem.readCertificates(folder.resolve(CERTIFICATE));
@@ -38,6 +39,7 @@ final class TlsIdentity {
     certificate = chain[0];
     authorities = List.of(trusted);
     authority = authorities.stream().filter(this::isSignedBy).findFirst().orElse(trusted[0]);
+    former = FormerAuthorities.in(folder.resolve(CERTIFICATE));
     key = Pem.readKey(folder.resolve(KEY));
     String subject = certificate.getSubjectX500Principal().getName();
     if (!subject.equals(LinkSecurity.subjectOf(self))) {
@@ -60,12 +62,21 @@ final class TlsIdentity {
     https = SslContextBuilder.forServer(key, chain).protocols(TLS, "TLSv1.2").build();
   }
 
-  /** Fails unless peers and clients that took the earlier one will take this one. */
+  /**
+   * Fails unless this one is the earlier one's successor. A node may see several steps of a change
+   * of the authority at once, so any one link between the two will do.
+   */
   void requireFitToReplace(TlsIdentity earlier) throws GeneralSecurityException {
-    if (!isSignedBy(authority) || earlier.authorities.stream().noneMatch(this::isSignedBy)) {
+    if (!isSignedBy(authority)) {
       throw new GeneralSecurityException(
-          "the authority that signed %s must be in %s both before and after a change: give every node both authorities first"
-              .formatted(CERTIFICATE, AUTHORITY));
+          "the authority that signed %s is not in %s".formatted(CERTIFICATE, AUTHORITY));
+    }
+    if (earlier.authorities.stream().noneMatch(this::isSignedBy)
+        && authorities.stream().noneMatch(earlier::isSignedBy)
+        && !former.has(earlier.authority)) {
+      throw new GeneralSecurityException(
+          "they may be another cluster's, since they share no authority with those in use. If they are right, put both authorities in %s, or restart the node"
+              .formatted(AUTHORITY));
     }
     certificate.checkValidity();
     var signature =
@@ -80,6 +91,10 @@ final class TlsIdentity {
   }
 
   private boolean isSignedBy(X509Certificate signer) {
+    return isSigned(certificate, signer);
+  }
+
+  static boolean isSigned(X509Certificate certificate, X509Certificate signer) {
     try {
       certificate.verify(signer.getPublicKey());
       return true;

@@ -29,6 +29,9 @@ final class WatchedCertificate {
   private volatile TlsIdentity served;
   private String lastFailure = "";
 
+  /** Why the files were refused at two looks in a row. One may find them half copied. */
+  private volatile Optional<String> refusal = Optional.empty();
+
   WatchedCertificate(Path folder, NodeId self) throws IOException {
     this.folder = folder;
     this.self = self;
@@ -43,7 +46,8 @@ final class WatchedCertificate {
   Optional<String> faultAt(Instant now) {
     TlsIdentity latest = served;
     return faultOf("node", latest.certificate, now)
-        .or(() -> faultOf("authority", latest.authority, now));
+        .or(() -> faultOf("authority", latest.authority, now))
+        .or(() -> refusal);
   }
 
   private Optional<String> faultOf(String which, X509Certificate certificate, Instant now) {
@@ -83,7 +87,14 @@ final class WatchedCertificate {
         log.info("Serving a new certificate, valid until {}", expiryOf(renewed.certificate));
       }
       lastFailure = "";
+      refusal = Optional.empty();
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      if (!lastFailure.isEmpty()) {
+        refusal =
+            Optional.of(
+                "it keeps its earlier certificate, and refuses the files in %s: %s"
+                    .formatted(folder, e.getMessage()));
+      }
       if (!lastFailure.equals(e.toString())) {
         lastFailure = e.toString();
         log.warn("Keeping the certificate last read: {}", lastFailure);

@@ -1,5 +1,6 @@
 package quillstone.security;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufAllocator;
@@ -19,6 +20,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
 
 class WatchedCertificateTest {
@@ -79,6 +82,40 @@ class WatchedCertificateTest {
     assertThat(link(signedAnew, trustingBoth)).isTrue();
     assertThat(link(after, signedAnew)).isTrue();
     assertThat(link(trustingBoth, after)).isFalse();
+  }
+
+  @ParameterizedTest(name = "{0} steps")
+  @ValueSource(ints = {2, 3})
+  void aNodeThatSeesSeveralStepsAtOnceEndsOnTheNewAuthority(int steps) throws Exception {
+    Path ours = folder.resolve("ours");
+    Path next = folder.resolve("next");
+    new Keyring(next).createIfAbsent();
+    Files.write(folder.resolve("ca.pem"), Files.readAllBytes(next.resolve("ca.pem")), APPEND);
+    for (String name : List.of("ca.pem", "ca.key")) {
+      Files.write(ours.resolve(name), Files.readAllBytes(next.resolve(name)));
+    }
+    keyring.renew();
+    keyring.renew();
+    copy(keyring, "node.pem", "node.key");
+    if (steps == 3) {
+      copy(keyring, "ca.pem");
+    }
+
+    requireTrust(Pem.readCertificates(next.resolve("ca.pem"))[0], served());
+  }
+
+  @Test
+  void filesThatStayRefusedAreAFaultUntilTheyAreMended() throws IOException {
+    copy(keyring("theirs"), "ca.pem", "node.pem", "node.key");
+    watched.reread();
+    assertThat(watched.faultAt(Instant.now())).isEmpty();
+    watched.reread();
+    assertThat(watched.faultAt(Instant.now()).orElseThrow()).contains("another cluster's");
+
+    copy(keyring, "ca.pem", "node.pem", "node.key");
+    watched.reread();
+
+    assertThat(watched.faultAt(Instant.now())).isEmpty();
   }
 
   /** Whether a handshake succeeds at both ends. */
