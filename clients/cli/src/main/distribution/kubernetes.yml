@@ -44,8 +44,8 @@ spec:
     metadata:
       labels: {app: quillstone}
     spec:
-      # A pod that gets no leave by then is stopped all the same.
-      terminationGracePeriodSeconds: 900
+      # A pod that gets no leave in 900 s is stopped all the same, and needs the rest to stop cleanly.
+      terminationGracePeriodSeconds: 960
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, fsGroup: 1000, fsGroupChangePolicy: OnRootMismatch}
@@ -66,7 +66,8 @@ spec:
             - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           resources:
             requests: {cpu: 4, memory: 16Gi}
-            limits: {memory: 16Gi}
+            # Without a limit, the node would size its threads for all the cores of its host.
+            limits: {cpu: 4, memory: 16Gi}
           # There is no liveness probe: a node that cannot go on exits, and a slow one must not be killed.
           readinessProbe:
             httpGet: {scheme: HTTPS, port: 9400, path: /}

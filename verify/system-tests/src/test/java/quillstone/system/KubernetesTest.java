@@ -75,6 +75,24 @@ class KubernetesTest {
     assertThat(call("GET", "/archive/_count?timeout=1m", "")).contains("\"count\":2");
   }
 
+  @Test
+  void theHookOutlastsFailuresAndLeavesTimeForACleanStop() throws IOException {
+    Path source = Program.HOME.resolve("clients/cli/src/main/distribution");
+    manifest = Files.readString(source.resolve("kubernetes.yml"));
+    Path script = Files.copy(source.resolve("kubernetes"), root.resolve("kubernetes"));
+    Path failsOnce =
+        Files.writeString(
+            root.resolve("quillstone"), "#!/bin/sh\necho \"$@\"\n! mkdir \"$0.asked\"\n");
+    assertThat(failsOnce.toFile().setExecutable(true)).isTrue();
+
+    String asked = run("env", "POD=quillstone-0", "bash", script, "may-stop").expectSuccess();
+
+    int grace = Integer.parseInt(inManifest("terminationGracePeriodSeconds: (\\d+)"));
+    assertThat(Pattern.compile("--wait-seconds (\\d+)").matcher(asked).results())
+        .hasSize(2)
+        .allMatch(wait -> Integer.parseInt(wait.group(1)) <= grace - 45);
+  }
+
   private void mountSecret(Path unpacked) throws IOException {
     Path script = unpacked.resolve("bin/kubernetes");
     String secret = run(script, "secret", root.resolve("made"), PODS, "search").expectSuccess();

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.client.Client;
+import quillstone.client.NoAnswerException;
 import quillstone.client.Request;
 import quillstone.client.Response;
 
@@ -19,6 +21,7 @@ import quillstone.client.Response;
         "Returns once a node can be stopped with no failed write and no partial answer. Its leave holds others back until it has started again and caught up.")
 public final class MayStopCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final int REFUSED = 409;
 
   @Mixin final Connection connection = new Connection();
@@ -55,14 +58,26 @@ public final class MayStopCommand implements Callable<Integer> {
 
   private void awaitLeave(Client client, String target) throws IOException, InterruptedException {
     Instant end = Instant.now().plusSeconds(waitSeconds);
+    var request = new Request(Request.Kind.WRITE, "PUT", target, new byte[0], TIMEOUT);
     for (String shown = ""; ; Thread.sleep(POLL)) {
-      Response response = client.send(Request.write("PUT", target, new byte[0])).join();
-      boolean passing = response.status() == REFUSED || Patience.isPassing(response.status());
-      if (!passing || Instant.now().isAfter(end)) {
-        Connection.expectOk(response);
-        return;
+      String reason;
+      try {
+        Response response = client.send(request).join();
+        boolean passing = response.status() == REFUSED || Patience.isPassing(response.status());
+        if (!passing || Instant.now().isAfter(end)) {
+          Connection.expectOk(response);
+          return;
+        }
+        reason = Connection.reason(response);
+      } catch (CompletionException failure) {
+        // To ask twice is safe. Only an address that has never taken a request is likely wrong.
+        if (!(failure.getCause() instanceof NoAnswerException silence)
+            || (shown.isEmpty() && !silence.sent())
+            || Instant.now().isAfter(end)) {
+          throw failure;
+        }
+        reason = "no answer from " + silence.getMessage();
       }
-      String reason = Connection.reason(response);
       if (!reason.equals(shown)) {
         System.out.println("Waiting: " + reason);
         shown = reason;
