@@ -8,6 +8,6 @@ It ran on, and took its name back when its replacement restarted.
 
 **Fix.** It counts those of [the present voters](../one-era-and-one-set.md).
 
-**Test.** `TcpNetworkTest`, and `ChangedControllersTest`.
+**Test.** `TcpNetworkTest`.
 
 **Cost.** None.

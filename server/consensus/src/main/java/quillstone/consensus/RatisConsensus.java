@@ -141,6 +141,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public boolean isShut() {
+    return obstacle != null;
+  }
+
+  @Override
   public void doubtLeader() {
     leaderWatch.doubt();
   }

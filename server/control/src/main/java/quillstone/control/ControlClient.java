@@ -221,7 +221,7 @@ public final class ControlClient implements Controllers {
     problemSources.add(source);
   }
 
-  /** Says whether this node's replicas can do their part. It is asked before each heartbeat. */
+  /** Says whether this node can do its part. It is asked before each heartbeat. */
   public void reportFitnessFrom(Supplier<Fitness> source) {
     fitness = source;
   }

@@ -82,16 +82,19 @@ public record ControllerChoice(ControlClient client, Requester requester) {
   }
 
   private static Member candidate(NodeId node, ClusterStatus status) {
-    Member member =
+    NodeStatus found =
         status.nodes().stream()
             .filter(each -> each.alive() && each.member().id().equals(node))
             .findAny()
             .orElseThrow(
-                () -> new IllegalArgumentException(node + " is not a node that is up: start it"))
-            .member();
+                () -> new IllegalArgumentException(node + " is not a node that is up: start it"));
+    Member member = found.member();
     if (!member.has(Role.CONTROLLER)) {
       throw new IllegalArgumentException(
           node + " lacks the role controller: add it to its `roles`, and restart it");
+    }
+    if (found.fitness().diskFails()) {
+      throw new IllegalArgumentException("the disk of " + node + " takes no write: mend it");
     }
     return member;
   }

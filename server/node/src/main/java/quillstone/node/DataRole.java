@@ -12,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
-import quillstone.control.status.Fitness;
 import quillstone.engine.CollectionFolders;
 import quillstone.engine.IndexRouter;
 import quillstone.engine.IndexSettings;
@@ -56,6 +55,7 @@ final class DataRole {
   static Started start(
       Machine machine,
       ControlClient controllers,
+      VitalsProbe vitals,
       Duration eraseWithin,
       Optional<Priorities> priorities,
       CompletableFuture<?> warmUp)
@@ -114,8 +114,7 @@ final class DataRole {
     controllers.explainWaitsWith(() -> replica.status().waits());
     controllers.reportProblemsFrom(
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
-    controllers.reportFitnessFrom(
-        () -> new Fitness(!machine.diskProblems().isEmpty(), replica.status().silentPeers()));
+    vitals.watchPeers(() -> replica.status().silentPeers());
     PageReader.start(loop, network, replica, index, () -> controllers.state().groups());
 
     ListKeeper.start(machine.newLoop("scrolls"), network, machine.disk(machine.folder().scrolls()));

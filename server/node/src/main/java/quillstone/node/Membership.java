@@ -71,6 +71,10 @@ final class Membership {
                 () ->
                     !own.isController(config.self().id())
                         || raft.standing().rank() != Standing.Rank.UNSURE);
+            vitals.watchLog(
+                () ->
+                    raft.isShut()
+                        || (own.isController(config.self().id()) && raft.leader() == null));
           };
     }
     var disk = machine.disk(machine.folder().membership());
@@ -98,6 +102,7 @@ final class Membership {
         new AddressWatcher(
             tcp, state -> moved.follow(state.members(), state.changedControllers(), loop)));
     client.reportProblemsFrom(machine::diskProblems);
+    client.reportFitnessFrom(() -> vitals.fitness(!machine.diskProblems().isEmpty()));
     loop.execute(() -> probe(loop, disk));
     client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
     var _ = tcp.expelled().thenAccept(client::stop);

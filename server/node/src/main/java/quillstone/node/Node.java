@@ -92,7 +92,7 @@ public final class Node {
     var catchUp = new CatchUpProbe(() -> ShardSet.EMPTY, () -> ShardSet.EMPTY);
     if (config.self().has(Role.DATA)) {
       DataRole.Started data =
-          DataRole.start(machine, control, config.eraseWithin(), priorities, warmUp);
+          DataRole.start(machine, control, vitals, config.eraseWithin(), priorities, warmUp);
       usages.answerOn(machine.network(), data.index()::sizes);
       vitals.measure(data.index()::sizes);
       catchUp = data.catchUp();

@@ -12,12 +12,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.control.status.Fitness;
 import quillstone.control.status.Vitals;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.StoreSize;
 
 /**
- * Keeps this node's {@link Vitals} at hand, so that no heartbeat waits for the disk. Thread-safe.
+ * Keeps this node's {@link Vitals} and {@link Fitness} at hand, so that no heartbeat waits for the
+ * disk. Thread-safe.
  */
 final class VitalsProbe {
   private static final Logger LOG = LoggerFactory.getLogger(VitalsProbe.class);
@@ -28,6 +31,9 @@ final class VitalsProbe {
   private final List<BooleanSupplier> conditions = new CopyOnWriteArrayList<>();
   private volatile long roomBytes = Vitals.UNKNOWN.roomBytes();
   private volatile long heldBytes;
+  private volatile boolean diskFull;
+  private volatile BooleanSupplier logStuck = () -> false;
+  private volatile Supplier<List<NodeId>> silentPeers = List::of;
 
   VitalsProbe(FileStore device) {
     this.device = device;
@@ -46,6 +52,19 @@ final class VitalsProbe {
             .scheduleWithFixedDelay(() -> measureOnce(stores), 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** The condition is asked on the control loop. */
+  void watchLog(BooleanSupplier isStuck) {
+    logStuck = isStuck;
+  }
+
+  void watchPeers(Supplier<List<NodeId>> silent) {
+    silentPeers = silent;
+  }
+
+  Fitness fitness(boolean diskFails) {
+    return new Fitness(diskFails, silentPeers.get(), diskFull, logStuck.getAsBoolean());
+  }
+
   Vitals sample() {
     boolean ready = conditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     return new Vitals(process, ready, System.currentTimeMillis(), roomBytes, heldBytes);
@@ -56,6 +75,7 @@ final class VitalsProbe {
     try {
       Disk.Space space = Disk.Space.of(device);
       roomBytes = space.freeBytes() - 2 * space.reserveBytes();
+      diskFull = space.freeBytes() < space.reserveBytes();
       heldBytes = stores.get().values().stream().mapToLong(StoreSize::bytes).sum();
     } catch (IOException | RuntimeException e) {
       LOG.debug("Keeping the last measure of the disk: {}", e.toString());

@@ -18,8 +18,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.control.ControlClient;
 import quillstone.control.ControllerChoice;
+import quillstone.control.Operator;
+import quillstone.control.Rollouts;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.ClusterState;
+import quillstone.control.status.Fitness;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -39,6 +42,8 @@ class ChangingControllersTest {
       Stream.of("k", "l", "m", "n", "o", "p", "q").map(NodeId::new).toList();
   private static final List<NodeId> FIRST = ALL.subList(0, 3);
   private static final List<NodeId> LAST = ALL.subList(4, 7);
+
+  private static final Fitness FAILING = new Fitness(true, List.of());
 
   private final Script script = new Script(shape());
 
@@ -96,6 +101,47 @@ class ChangingControllersTest {
         .map(script.world::await)
         .allMatch(answer -> answer instanceof Answer.Found found && !found.coverage().partial());
     assertThat(takedowns).map(script.world::await).hasOnlyElementsOfType(Outcome.Written.class);
+  }
+
+  @Test
+  void aSeatGoesToASpareThatIsFitAndNotDrained() {
+    List<NodeId> fit = addSpares();
+    control(fit.get(0)).reportFitnessFrom(() -> FAILING);
+    script.world.await(new Operator(control(X)).drain(fit.get(1), true));
+
+    script.crash(FIRST.getLast());
+
+    awaitVoters(FIRST.get(0), FIRST.get(1), fit.get(2));
+  }
+
+  @Test
+  void aVoterThatIsUpButUnfitCountsAsAway() {
+    List<NodeId> fit = addSpares();
+    control(FIRST.getLast()).reportFitnessFrom(() -> FAILING);
+    script.world.runFor(SECONDS);
+
+    var rollouts = new Rollouts(control(X), Requester.INSIDE);
+    assertThat(script.world.await(rollouts.askLeave(K, Long.MAX_VALUE)).orElseThrow())
+        .contains("2 other controllers must vote");
+    awaitVoters(FIRST.get(0), FIRST.get(1), fit.get(0));
+  }
+
+  /** The founders that a change drops are retired, so only nodes that join later are spares. */
+  private List<NodeId> addSpares() {
+    change(FIRST);
+    List<NodeId> spares = Stream.of("r", "s", "t").map(NodeId::new).toList();
+    spares.forEach(
+        id ->
+            script.cluster.add(
+                new Member(id, id.name(), List.of(Role.CONTROLLER), id.name(), id.name())));
+    script.world.runFor(3 * SECONDS);
+    return spares;
+  }
+
+  private void awaitVoters(NodeId... voters) {
+    var _ =
+        script.world.runUntil(() -> control(X).controllers().equals(List.of(voters)), 90 * SECONDS);
+    assertThat(control(X).controllers()).containsExactly(voters);
   }
 
   @Test

@@ -19,11 +19,15 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.Operator;
 import quillstone.control.Rollouts;
 import quillstone.control.state.Hold;
+import quillstone.control.status.Fitness;
 import quillstone.control.status.Vitals;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Requester;
+import quillstone.simulation.cluster.Shape;
 import quillstone.testkit.world.Fabric;
 
 /** Leaves to stop, asked of the real cores by operators who do not know of each other. */
@@ -71,6 +75,58 @@ class RolloutTest {
     lag.lift();
     script.await(() -> script.group().seatOf(C).mark() == null);
     assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  void norWhileTheDiskOfAnotherFailsOrAloneIsFull() {
+    var full = new Fitness(false, List.of(), /* diskFull= */ true, /* logStuck= */ false);
+    for (Fitness unfit : List.of(new Fitness(true, List.of()), full)) {
+      report(C, unfit);
+      assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("can store more");
+    }
+    report(A, full);
+    assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  void norIfAMoveThatIsUnderWayWouldLeaveOneReplica() {
+    var sameRack = new Script(inOneRack(A, D));
+    sameRack.acknowledge(sameRack.put());
+    sameRack.drive(D).setStalled(true);
+    var rollouts = new Rollouts(sameRack.cluster.node(X).control(), Requester.INSIDE);
+    sameRack.world.runFor(3 * SECONDS);
+    sameRack.beginMove(B, D);
+
+    assertThat(sameRack.world.await(rollouts.askLeave(D, Long.MAX_VALUE))).isEmpty();
+    assertThat(sameRack.world.await(rollouts.askLeave(A, Long.MAX_VALUE)).orElseThrow())
+        .contains("once they have moved");
+  }
+
+  @Test
+  void aDrainedNodeThatHasStoppedForGoodHoldsNoOtherRackBack() {
+    script.world.await(new Operator(script.cluster.node(X).control()).drain(E, true));
+    assertThat(script.world.await(ask(X, E))).isEmpty();
+    script.crash(E);
+
+    assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  private static Shape inOneRack(NodeId one, NodeId other) {
+    Shape usual = Shape.withDefaults(4, 1);
+    List<Member> members =
+        usual.members().stream()
+            .map(
+                it ->
+                    it.id().equals(one) || it.id().equals(other)
+                        ? new Member(it.id(), "shared", it.roles(), it.address(), it.http())
+                        : it)
+            .toList();
+    return new Shape(members, 3, 1, usual.replication(), usual.control(), usual.scatter());
+  }
+
+  private void report(NodeId node, Fitness fitness) {
+    script.cluster.node(node).control().reportFitnessFrom(() -> fitness);
+    script.world.runFor(SECONDS);
   }
 
   @Test

@@ -51,6 +51,11 @@ public interface Consensus {
     return null;
   }
 
+  /** Whether the log cannot be opened. */
+  default boolean isShut() {
+    return false;
+  }
+
   /** Tells that a command has had to wait for the leader, which may have stopped. */
   default void doubtLeader() {}
 

@@ -44,6 +44,10 @@ public final class Attendance {
     final Vitals vitals;
     final boolean hasKeptState;
     final long heardAtRoll;
+
+    /** The first roll since which it has been unfit to vote, or -1 if it is fit. */
+    final long unfitSinceRoll;
+
     Position known;
 
     /** Where this controller stood at this heartbeat, and at the one before. */
@@ -72,6 +76,12 @@ public final class Attendance {
       hasKeptState = heartbeat.kept() != null;
       known = heartbeat.known();
       heardAtRoll = roll;
+      if (fitness.letsVote(member)) {
+        unfitSinceRoll = -1;
+      } else {
+        boolean wasUnfit = earlier != null && earlier.unfitSinceRoll >= 0;
+        unfitSinceRoll = earlier != null && wasUnfit ? earlier.unfitSinceRoll : roll;
+      }
     }
   }
 
@@ -133,6 +143,19 @@ public final class Attendance {
   boolean runsController(NodeId node) {
     Attendee attendee = attendees.get(node);
     return attendee != null && isAlive(attendee) && attendee.member.has(Role.CONTROLLER);
+  }
+
+  boolean isFitToVote(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee != null && isAlive(attendee) && attendee.unfitSinceRoll < 0;
+  }
+
+  /** For how long the node has been away, or up but unfit to vote. */
+  long voteMissedNanos(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee == null || attendee.unfitSinceRoll < 0
+        ? silentNanos(node)
+        : (roll - attendee.unfitSinceRoll) * settings.heartbeatNanos();
   }
 
   boolean hasKeptState(NodeId node) {

@@ -99,6 +99,10 @@ public final class ControllerGroup {
   }
 
   private String describeAbsence(NodeId member) {
+    if (attendance.isAlive(member)) {
+      return "controller %s runs without that role, and takedowns need %d of the %d: add it to its `roles`, or start a spare"
+          .formatted(member, members.size() / 2 + 1, members.size());
+    }
     return "controller %s is away, and takedowns need %d of the %d: start it, replace it under the same name with an empty folder, or start a spare"
         .formatted(member, members.size() / 2 + 1, members.size());
   }

@@ -183,22 +183,13 @@ public final class StatusReport {
   }
 
   private boolean hasWorkingPair(Group group) {
-    List<NodeId> storing =
-        group.seats().stream()
-            .filter(this::isPresent)
-            .map(Seat::node)
-            .filter(node -> !fitnessOf(node).diskFails())
-            .toList();
-    return storing.stream()
-        .anyMatch(a -> storing.stream().anyMatch(b -> !a.equals(b) && hears(a, b) && hears(b, a)));
-  }
-
-  private boolean hears(NodeId node, NodeId peer) {
-    return !fitnessOf(node).silentPeers().contains(peer);
+    return Fitness.haveWorkingPair(
+        group.seats().stream().filter(this::isPresent).map(Seat::node).toList(), this::fitnessOf);
   }
 
   private Fitness fitnessOf(NodeId node) {
-    return requireNonNull(attendance.of(node)).fitness;
+    Attendee attendee = attendance.of(node);
+    return attendee == null ? Fitness.SOUND : attendee.fitness;
   }
 
   private static Stream<HealthProblem> problemsOfRestore(@Nullable Ledger ledger) {
@@ -318,7 +309,8 @@ public final class StatusReport {
         unexamined,
         leaving,
         attendance.vitalsOf(node).process(),
-        !attendance.vitalsOf(node).ready());
+        !attendance.vitalsOf(node).ready(),
+        fitnessOf(node).equals(Fitness.SOUND) ? null : fitnessOf(node));
   }
 
   private Map<NodeId, ReplicaReport> replicas(Ledger ledger) {

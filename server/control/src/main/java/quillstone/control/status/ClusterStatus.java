@@ -48,6 +48,7 @@ public record ClusterStatus(
    * @param leaving the shards whose replicas are moving off it, or null if there are none
    * @param process see {@link Vitals}
    * @param unready whether it has yet to do the whole part of one of its roles
+   * @param unfitness null while it is sound. Use {@link #fitness}
    */
   public record NodeStatus(
       Member member,
@@ -58,7 +59,12 @@ public record ClusterStatus(
       @Added(1) @Nullable ShardSet unexamined,
       @Added(2) @Nullable ShardSet leaving,
       @Added(3) long process,
-      @Added(4) boolean unready) {}
+      @Added(4) boolean unready,
+      @Added(5) @Nullable Fitness unfitness) {
+    public Fitness fitness() {
+      return requireNonNullElse(unfitness, Fitness.SOUND);
+    }
+  }
 
   /** The shards whose text a starting node may have, though it is no former holder of them yet. */
   public ShardSet unexamined() {

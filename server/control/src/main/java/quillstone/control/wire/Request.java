@@ -29,7 +29,7 @@ public sealed interface Request {
    * @param waits what the node's replicas are waiting for, in sentences for an operator
    * @param controllers as the node was given them
    * @param problems what the node knows of that keeps health from green
-   * @param fitness null unless the node holds replicas
+   * @param fitness null if the node does not say
    * @param unreached the data nodes that this coordinator's writes do not reach
    * @param heapBytes the node's heap, or 0 if it does not say
    * @param kept of the state that its disk has, or null if it has none

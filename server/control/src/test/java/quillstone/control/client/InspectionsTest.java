@@ -136,7 +136,8 @@ class InspectionsTest {
             null,
             null,
             0,
-            false);
+            false,
+            null);
     var advice = new Advice("n7 is away", ": override", List.of(node(7)));
     answer(
         controller,

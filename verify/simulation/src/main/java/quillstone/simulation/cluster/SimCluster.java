@@ -156,6 +156,11 @@ public final class SimCluster {
     }
   }
 
+  /** Starts a node that the shape does not have, once. */
+  public void add(Member member) {
+    nodes.put(member.id(), new SimNode(this, member));
+  }
+
   /** Stops the node, and keeps it from ever starting again. */
   public void destroy(NodeId id) {
     world.machine(id).crash();
