@@ -9,6 +9,10 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Gate;
+import quillstone.model.search.ProximityRule;
+import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
+import quillstone.model.search.QueryLeaves;
 import quillstone.model.search.Rescoring;
 import quillstone.model.search.ScoreCurve;
 import quillstone.model.search.Search;
@@ -18,7 +22,7 @@ import quillstone.model.search.Searches;
 record UpgradingSearches(Searches searches, Mapping mapping, Controllers controllers)
     implements Searches {
   static Searches around(Searches searches, CollectionEntry collection, Controllers controllers) {
-    return controllers.state().featureVersion() >= FeatureVersion.SCROLL_LISTS
+    return controllers.state().featureVersion() >= FeatureVersion.LATEST
         ? searches
         : new UpgradingSearches(searches, collection.spec().mapping(), controllers);
   }
@@ -29,8 +33,10 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
   }
 
   @Override
-  public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
-    if (controllers.state().featureVersion() >= FeatureVersion.SCROLL_LISTS) {
+  public CompletableFuture<Answer> search(Search asked, boolean fresh, long deadlineNanos) {
+    int version = controllers.state().featureVersion();
+    Search search = version >= FeatureVersion.LATEST ? asked : withListedFilter(asked);
+    if (version >= FeatureVersion.SCROLL_LISTS) {
       return searches.search(search, fresh, deadlineNanos);
     }
     if (!isOfEarlierRelease(search)) {
@@ -42,6 +48,30 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
     Fetch known =
         fetch.withHighlights(fetch.highlights().stream().filter(this::isIndexed).toList());
     return searches.search(search.fetching(known), fresh, deadlineNanos);
+  }
+
+  /** Its alias's filter as the coordinators of 0.6 send it, which goes by what exists now. */
+  static Search withListedFilter(Search search) {
+    return QueryLeaves.changed(search, UpgradingSearches::listed);
+  }
+
+  private static Query listed(Query leaf) {
+    return switch (leaf) {
+      case Query.Fuzzy fuzzy -> new Query.Draft(new QueryDraft.Variants(fuzzy.pattern()));
+      case Query.LaterFields _ -> new Query.MatchNone();
+      case Query.Proximity near -> {
+        ProximityRule rule = ProximityRule.withWords(near.rule(), UpgradingSearches::listed);
+        yield rule.equals(near.rule())
+            ? near
+            : new Query.Draft(
+                new QueryDraft.OpenProximity(
+                    new Query.Proximity(near.field(), rule, near.spans(), near.idf())));
+      }
+      case Query.Draft(QueryDraft.Shown(Query filter, boolean secret)) ->
+          new Query.Draft(
+              new QueryDraft.Shown(QueryLeaves.changed(filter, UpgradingSearches::listed), secret));
+      default -> leaf;
+    };
   }
 
   private boolean isOfEarlierRelease(Search search) {

@@ -85,7 +85,12 @@ record SearchKind(int features, int terms, int shards, int patience) {
 
     void count(Query query) {
       switch (query) {
-        case Query.Term _, Query.Range _, Query.Exists _, Query.MatchAll _, Query.MatchNone _ ->
+        case Query.Term _,
+            Query.Range _,
+            Query.Exists _,
+            Query.LaterFields _,
+            Query.MatchAll _,
+            Query.MatchNone _ ->
             add(1, 0);
         case Query.Bool bool -> {
           count(bool.must());
@@ -104,7 +109,12 @@ record SearchKind(int features, int terms, int shards, int patience) {
           add(0, POSITIONS | SLOP);
           count(ProximityRule.wordsOf(near.rule()));
         }
-        case Query.Wildcard _, Query.Regexp _, Query.TermRange _, Query.Ranges _, Query.Draft _ ->
+        case Query.Wildcard _,
+            Query.Regexp _,
+            Query.Fuzzy _,
+            Query.TermRange _,
+            Query.Ranges _,
+            Query.Draft _ ->
             add(1, EXPANDS);
       }
     }

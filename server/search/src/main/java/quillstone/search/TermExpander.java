@@ -20,6 +20,7 @@ import quillstone.model.search.Task;
 import quillstone.model.search.WordPattern;
 import quillstone.model.search.WordPattern.Variant;
 import quillstone.search.account.SearchAccount;
+import quillstone.search.match.FittingTerms;
 import quillstone.search.match.WindowFilter;
 import quillstone.store.Snapshot;
 
@@ -100,7 +101,7 @@ final class TermExpander implements SteppedTask {
     if (!fitting.isOpen()) {
       FieldIndex field = segments[segment].field(number);
       if (field != null) {
-        fitting.open(field, segments[segment].hasSortedTerms());
+        fitting.open(field);
       }
     }
     if (!fitting.isOpen() || !fitting.read(TERMS_PER_STEP, term -> offer(wanted, term))) {

@@ -50,6 +50,7 @@ public final class Exclusions {
       case Query.TermRange range -> List.of(range.field());
       case Query.Wildcard wildcard -> List.of(wildcard.field());
       case Query.Regexp regexp -> List.of(regexp.field());
+      case Query.Fuzzy fuzzy -> List.of(fuzzy.pattern().field());
       case Query.Exists exists -> List.of(exists.field());
       case Query.Proximity proximity -> List.of(proximity.field());
       case Query.Draft(QueryDraft.Variants variants) -> List.of(variants.pattern().field());
@@ -57,7 +58,11 @@ public final class Exclusions {
       case Query.Draft(QueryDraft.OpenProximity open) -> fieldsOf(open.query());
       case Query.Draft(QueryDraft.AcrossFields across) ->
           across.terms().stream().map(Query.Term::field).toList();
-      case Query.Draft(QueryDraft.Shown _), Query.Ids _, Query.MatchAll _, Query.MatchNone _ ->
+      case Query.Draft(QueryDraft.Shown _),
+          Query.Ids _,
+          Query.LaterFields _,
+          Query.MatchAll _,
+          Query.MatchNone _ ->
           List.of();
       case Query.Bool _, Query.DisMax _, Query.Boost _, Query.ConstantScore _ -> List.of();
     };

@@ -2,6 +2,7 @@ package quillstone.api.query;
 
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ public final class FieldExpansion {
   private final Mapping mapping;
   private final Set<String> regexps = new HashSet<>();
   private final DroppedClauses dropped = new DroppedClauses();
+  private final Set<String> openNames = new LinkedHashSet<>();
   private int fieldsAtHand = 1;
   private Supplier<List<String>> indexNames = List::of;
   private int rules;
@@ -51,6 +53,7 @@ public final class FieldExpansion {
       throw ApiException.badRequest(
           "a query, or a highlight, may have at most " + MAX_PATTERNS + " patterns of fields");
     }
+    noteOpen(pattern);
     var glob = new Glob(pattern);
     List<Field> own =
         mapping.fields().stream()
@@ -93,6 +96,18 @@ public final class FieldExpansion {
 
   boolean hasReadPatterns() {
     return patterns > 0;
+  }
+
+  /** Notes a pattern that a later field may fit. */
+  void noteOpen(String pattern) {
+    if (dropped.isStrict()) {
+      openNames.add(pattern);
+    }
+  }
+
+  /** Those of a query that is read strictly. */
+  Set<String> openNames() {
+    return openNames;
   }
 
   DroppedClauses dropped() {

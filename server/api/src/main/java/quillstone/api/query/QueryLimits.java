@@ -108,6 +108,7 @@ final class QueryLimits {
     }
     if (query instanceof Query.Wildcard
         || query instanceof Query.Regexp
+        || query instanceof Query.Fuzzy
         || query instanceof Query.TermRange
         || query instanceof Query.Ranges) {
       countWildcard();

@@ -209,10 +209,26 @@ public final class QueryParser {
     if (filter.isEmpty()) {
       return query;
     }
+    Query whole =
+        WholeFilters.closedToNewFields(usable(filter), context.mapping(), context.expansion());
+    return AliasFilters.limit(query, whole, secret);
+  }
+
+  /**
+   * The same for a job, which must pass over no match. It searches again for each version that it
+   * has read, by a mapping that has all the fields of that.
+   */
+  public Query limitedForJob(Query query, String filter) {
+    return filter.isEmpty()
+        ? query
+        : AliasFilters.limit(query, usable(filter), /* secret= */ false);
+  }
+
+  private Query usable(String filter) {
     Query read = filterOf(filter);
     requireFilterFields();
     AliasFilters.requireIndexed(read, context.mapping());
-    return AliasFilters.limit(query, read, secret);
+    return read;
   }
 
   /** Throws if the filter that was read cannot be used until the mapping has gained some field. */
@@ -230,7 +246,8 @@ public final class QueryParser {
         Options.parse("alias", ("{\"filter\":" + json + "}").getBytes(UTF_8))
             .requiredNode("filter");
     dropped().readFor(Purpose.FILTER);
-    return checked(() -> clause("filter", filter, Share.NOTHING));
+    return WholeFilters.withoutLists(
+        checked(() -> clause("filter", filter, Share.NOTHING)), context.mapping());
   }
 
   /** Those of the query that was read which stand for no field. */

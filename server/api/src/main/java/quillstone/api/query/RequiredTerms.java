@@ -93,7 +93,14 @@ record RequiredTerms(List<Group> words, @Nullable Group pairs) {
           pattern.edits() == WordPattern.PREFIX ? prefix(pattern.field(), pattern.text()) : ANY;
       case Query.MatchNone _ -> new RequiredTerms(List.of(NO_KEY), NO_KEY);
       case Query.MatchAll _, Query.Draft(QueryDraft.Shown _) -> ANY;
-      case Query.Exists _, Query.Ids _, Query.Ranges _, Query.Regexp _, Query.TermRange _ -> ANY;
+      case Query.Exists _,
+          Query.Ids _,
+          Query.Ranges _,
+          Query.Regexp _,
+          Query.Fuzzy _,
+          Query.LaterFields _,
+          Query.TermRange _ ->
+          ANY;
     };
   }
 

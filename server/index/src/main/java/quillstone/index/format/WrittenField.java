@@ -185,6 +185,11 @@ final class WrittenField implements FieldIndex {
   }
 
   @Override
+  public boolean hasSortedTerms() {
+    return true;
+  }
+
+  @Override
   public TermCursor sortedTerms() {
     return terms.terms(new BytesRef(), null);
   }

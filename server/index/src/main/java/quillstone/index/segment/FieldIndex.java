@@ -40,6 +40,11 @@ public interface FieldIndex {
   /** The terms from one, included, up to another or to the end, in any order. */
   TermCursor terms(BytesRef from, @Nullable BytesRef to);
 
+  /** Whether those come in order, and are found without reading the others. */
+  default boolean hasSortedTerms() {
+    return false;
+  }
+
   /** All terms, in the order of their bytes. */
   TermCursor sortedTerms();
 

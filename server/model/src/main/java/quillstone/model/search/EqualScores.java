@@ -21,6 +21,8 @@ public final class EqualScores {
           Query.TermRange _,
           Query.Wildcard _,
           Query.Regexp _,
+          Query.Fuzzy _,
+          Query.LaterFields _,
           Query.Range _,
           Query.Ids _,
           Query.Ranges _,

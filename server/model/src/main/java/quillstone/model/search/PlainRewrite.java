@@ -60,6 +60,8 @@ final class PlainRewrite {
           Query.Ranges _,
           Query.Proximity _,
           Query.Regexp _,
+          Query.Fuzzy _,
+          Query.LaterFields _,
           Query.Exists _ ->
           leaves.size() < MAX_LEAVES && leaves.add(query) ? query : null;
       case Query.Bool _,

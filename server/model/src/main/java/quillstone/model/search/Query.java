@@ -2,6 +2,8 @@ package quillstone.model.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Glob;
+import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
 
 /**
@@ -93,4 +95,25 @@ public sealed interface Query {
   /** A term that one of Lucene's regular expressions matches, with its flags of both kinds. */
   @Tag(18)
   record Regexp(String field, String pattern, int syntaxFlags, int matchFlags) implements Query {}
+
+  /** Any term that is near a word, however many there are. The pattern's limit plays no part. */
+  @Tag(19)
+  record Fuzzy(WordPattern pattern) implements Query {}
+
+  /**
+   * A value in a field that the query's mapping lacked, and whose name fits one of these patterns.
+   *
+   * @param known how many fields had been added to that mapping
+   */
+  @Tag(20)
+  record LaterFields(int known, List<String> patterns) implements Query {
+    /** Those that a shard's mapping has. */
+    public List<Query> in(Mapping mapping) {
+      return mapping.added().stream()
+          .skip(known)
+          .filter(name -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, name)))
+          .<Query>map(Exists::new)
+          .toList();
+    }
+  }
 }

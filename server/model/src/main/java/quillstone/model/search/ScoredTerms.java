@@ -55,6 +55,8 @@ public final class ScoredTerms {
           Query.Ranges _,
           Query.Proximity _,
           Query.Regexp _,
+          Query.Fuzzy _,
+          Query.LaterFields _,
           Query.Terms _,
           Query.Range _,
           Query.TermRange _,

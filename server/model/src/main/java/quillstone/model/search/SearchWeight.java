@@ -44,6 +44,8 @@ public final class SearchWeight {
       case Query.Proximity near -> of(near.rule());
       case Query.Term _,
           Query.Regexp _,
+          Query.Fuzzy _,
+          Query.LaterFields _,
           Query.Range _,
           Query.TermRange _,
           Query.Wildcard _,

@@ -41,6 +41,10 @@ public record WordPattern(
         .toList();
   }
 
+  public boolean fits(String term) {
+    return !Float.isNaN(variant(term).closeness);
+  }
+
   /** The term's closeness is NaN if it does not fit. */
   public Variant variant(String term) {
     if (edits == PREFIX) {

@@ -64,7 +64,7 @@ public final class Matches {
         (index, mapping) -> {
           try {
             Query query = read.apply(new QueryParser(mapping, nowMillis).among(all).forJob());
-            return new QueryParser(mapping, nowMillis).limited(query, index.filter());
+            return new QueryParser(mapping, nowMillis).limitedForJob(query, index.filter());
           } catch (ApiException refusal) {
             throw indices.size() == 1
                 ? refusal

@@ -53,6 +53,8 @@ final class MatchBound {
           Query.Ranges _,
           Query.Proximity _,
           Query.Regexp _,
+          Query.Fuzzy _,
+          Query.LaterFields _,
           Query.Draft _,
           Query.Exists _,
           Query.MatchAll _ ->

@@ -25,6 +25,8 @@ final class QueryShape {
       case Query.Ranges ranges -> "ranges(" + ranges.field() + ", " + ranges.mins().size() + ")";
       case Query.Regexp regexp -> "regexp(" + regexp.field() + ")";
       case Query.Proximity near -> (near.spans() ? "spans(" : "intervals(") + near.field() + ")";
+      case Query.Fuzzy fuzzy -> "fuzzy(" + fuzzy.pattern().field() + ")";
+      case Query.LaterFields _ -> "later_fields";
       case Query.Draft _ -> "draft";
       case Query.Exists _ -> "exists";
       case Query.MatchAll _ -> "match_all";

@@ -137,6 +137,7 @@ final class SoughtTerms {
       case Query.Phrase phrase when isOfField(phrase.field()) -> addPhrase(phrase);
       case Query.Wildcard like when isOfField(like.field()) -> addPattern(like);
       case Query.Regexp like when isOfField(like.field()) -> addPattern(like);
+      case Query.Fuzzy like when isOfField(like.pattern().field()) -> addPattern(like);
       case Query.Proximity near when isOfField(near.field()) -> addRule(near);
       case Query.TermRange range when isOfField(range.field()) -> addPattern(range);
       case Query.Bool bool -> {

@@ -39,6 +39,7 @@ record TermPattern(String start, List<String> terms, Predicate<String> fits) {
         Automaton pattern = LuceneLeaves.automaton(regexp);
         yield ofAutomaton(pattern, Operations.getCommonPrefix(pattern), account);
       }
+      case Query.Fuzzy fuzzy -> new TermPattern("", List.of(), fuzzy.pattern()::fits);
       case Query.TermRange range ->
           new TermPattern(
               "",

@@ -49,6 +49,7 @@ final class RuleClause extends LeafClause.OnField {
       case Query.Terms terms -> TermSetClause.expand(terms, account);
       case Query.Wildcard like -> TermSetClause.expand(like, account);
       case Query.Regexp regexp -> TermSetClause.expand(regexp, account);
+      case Query.Fuzzy fuzzy -> TermSetClause.expand(fuzzy, account);
       case Query.TermRange range -> TermSetClause.expand(range);
       default -> throw new IllegalArgumentException("not a query of terms: " + word.getClass());
     };

@@ -130,6 +130,23 @@ final class TermSetClause extends LeafClause.OnField {
         term -> automaton.run(term.bytes, term.offset, term.length));
   }
 
+  static Expansion expand(Query.Fuzzy query, SearchAccount account) {
+    var near = new FittingTerms(query.pattern(), account);
+    return (field, poll, action) -> {
+      near.open(field);
+      Predicate<TermCursor> visitor =
+          term -> {
+            if (query.pattern().fits(term.term().utf8ToString())) {
+              action.accept(term.postings());
+            }
+            return true;
+          };
+      while (near.read(TERMS_PER_POLL, visitor)) {
+        poll.run();
+      }
+    };
+  }
+
   private static boolean endsWith(BytesRef term, BytesRef suffix) {
     int left = suffix.length;
     int shift = term.offset + term.length - suffix.length;

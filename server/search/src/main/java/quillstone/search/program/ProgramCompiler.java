@@ -80,6 +80,7 @@ public final class ProgramCompiler {
       case Query.ConstantScore constant -> constant(constant.query(), boost);
       case Query.Terms terms -> close(open(CONSTANT, boost), anyOf(terms));
       case Query.MatchNone _ -> nothing();
+      case Query.LaterFields later -> later.in(mapping).isEmpty() && nothing();
       case Query.MatchAll _ -> close(open(EVERY, boost), true);
       case Query.Exists _,
           Query.Ids _,
@@ -87,6 +88,7 @@ public final class ProgramCompiler {
           Query.Ranges _,
           Query.Proximity _,
           Query.Regexp _,
+          Query.Fuzzy _,
           Query.Draft _ ->
           false;
     };

@@ -62,6 +62,9 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
       case Query.TermRange range -> constant(hasTerm(range.field(), range), boost);
       case Query.Wildcard like -> constant(hasTerm(like.field(), like), boost);
       case Query.Regexp like -> constant(hasTerm(like.field(), like), boost);
+      case Query.Fuzzy like -> constant(hasTerm(like.pattern().field(), like), boost);
+      case Query.LaterFields later ->
+          constant(later.in(mapping).stream().anyMatch(this::matches), boost);
       case Query.Ids(List<String> ids) -> constant(ids.contains(document.id()), boost);
       case Query.Exists(String field) -> constant(!document.field(field).values.isEmpty(), boost);
       case Query.MatchAll _ -> constant(true, boost);
@@ -208,6 +211,7 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
           acceptedBy(
               WildcardQuery.toAutomaton(
                   new Term(field, pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+      case Query.Fuzzy fuzzy -> fuzzy.pattern()::fits;
       case Query.Regexp regexp -> acceptedBy(LuceneLeaves.automaton(regexp));
       default -> throw new IllegalArgumentException("not a query of terms: " + terms);
     };

@@ -1,4 +1,4 @@
-package quillstone.search;
+package quillstone.search.match;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +22,7 @@ import quillstone.search.account.SearchAccount;
  * which do. Where a term leads it into a dead end, the walk goes on from the next start that does
  * not. One thread uses it at a time.
  */
-final class FittingTerms {
+public final class FittingTerms {
   /** A seek costs about as much as stepping over so many terms. */
   private static final int STEPS_PER_SEEK = 24;
 
@@ -51,7 +51,7 @@ final class FittingTerms {
   private boolean sorted;
   private int skipped;
 
-  FittingTerms(WordPattern pattern, SearchAccount account) {
+  public FittingTerms(WordPattern pattern, SearchAccount account) {
     this.account = account;
     String text = pattern.text();
     boolean isPrefix = pattern.edits() == WordPattern.PREFIX;
@@ -70,13 +70,13 @@ final class FittingTerms {
     states = new int[Integer.BYTES * (chars + 2) + 2];
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return cursor != null;
   }
 
-  void open(FieldIndex next, boolean isSorted) {
+  public void open(FieldIndex next) {
     field = next;
-    sorted = isSorted;
+    sorted = next.hasSortedTerms();
     cursor = next.terms(first, end);
     target.clear();
     skipped = 0;
@@ -88,7 +88,7 @@ final class FittingTerms {
    * @param visitor hears of each that may fit, and says whether later ones of a sorted one are
    *     wanted
    */
-  boolean read(int count, Predicate<TermCursor> visitor) {
+  public boolean read(int count, Predicate<TermCursor> visitor) {
     account.poll(count);
     for (int i = 0; i < count; i++) {
       TermCursor at = requireNonNull(cursor);
@@ -100,7 +100,7 @@ final class FittingTerms {
     return true;
   }
 
-  void release() {
+  public void release() {
     account.refund(heapBytes());
   }
 

@@ -1,0 +1,79 @@
+package quillstone.api.query;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.ProximityRule;
+import quillstone.model.search.Query;
+import quillstone.model.search.QueryDraft;
+import quillstone.model.search.QueryLeaves;
+import quillstone.model.search.WordPattern;
+
+/**
+ * Makes an alias's filter hold for every document that a shard may rank, even one that is put after
+ * the filter was read. So it must rest on no list of the terms or fields that existed until then.
+ */
+final class WholeFilters {
+  private WholeFilters() {}
+
+  /** A filter gives no score, so each shard can match all the terms that fit a word by itself. */
+  static Query withoutLists(Query filter, Mapping mapping) {
+    return QueryLeaves.changed(filter, leaf -> unlisted(leaf, mapping));
+  }
+
+  private static Query unlisted(Query leaf, Mapping mapping) {
+    return switch (leaf) {
+      case Query.Draft(QueryDraft.Variants(WordPattern pattern)) -> anyTerm(pattern);
+      case Query.Draft(QueryDraft.OpenPhrase(Query.Phrase phrase, WordPattern ending)) -> {
+        Field field = requireNonNull(mapping.field(phrase.field()));
+        var words = new ArrayList<Query>();
+        phrase.terms().forEach(term -> words.add(new Query.Term(field.name(), term)));
+        words.set(words.size() - 1, anyTerm(ending));
+        ProximityRule row = ProximityRules.row(field, words, phrase.positions());
+        yield phrase.slop() == 0
+            ? ProximityRules.query(field, row)
+            : ProximityRules.sloppy(field, row, phrase.slop());
+      }
+      case Query.Draft(QueryDraft.OpenProximity(Query.Proximity open)) ->
+          new Query.Proximity(
+              open.field(),
+              ProximityRule.withWords(open.rule(), word -> unlisted(word, mapping)),
+              open.spans(),
+              open.idf());
+      default -> leaf;
+    };
+  }
+
+  private static Query anyTerm(WordPattern pattern) {
+    return pattern.edits() == WordPattern.PREFIX
+        ? new Query.Wildcard(pattern.field(), pattern.text().replaceAll("[*?\\\\]", "\\\\$0") + "*")
+        : new Query.Fuzzy(pattern);
+  }
+
+  /**
+   * Where it excludes by a pattern or an object, it also excludes the documents that have brought a
+   * new field there. Only a search that runs beside their puts meets one.
+   */
+  static Query closedToNewFields(Query filter, Mapping mapping, FieldExpansion read) {
+    Set<String> excluding = read.openNames().isEmpty() ? Set.of() : Exclusions.of(filter);
+    if (excluding.isEmpty()) {
+      return filter;
+    }
+    var fields = new FieldExpansion(mapping);
+    List<String> patterns =
+        read.openNames().stream()
+            .filter(
+                pattern ->
+                    fields.fitting(pattern).stream().map(Field::name).anyMatch(excluding::contains))
+            .toList();
+    if (patterns.isEmpty()) {
+      return filter;
+    }
+    Query later = new Query.LaterFields(mapping.added().size(), patterns);
+    return new Query.Bool(List.of(), List.of(), List.of(filter), List.of(later), 0);
+  }
+}
