@@ -28,6 +28,7 @@ class ExportTest {
   private static final List<String> IDS = IntStream.range(10, 55).mapToObj(i -> "d" + i).toList();
   private static final String SEARCH = "POST /archive/_search?timeout=1m";
   private static final String OPEN = SEARCH + "&scroll=1m";
+  private static final String OPEN_BRIEFLY = "POST /archive/_search?timeout=10s&scroll=1m";
 
   @AutoClose private final Served served;
   private final RawClient client;
@@ -120,17 +121,12 @@ class ExportTest {
   }
 
   @Test
-  void onlyAScrollThatNoEditAffectsDoesWithoutAListAndItHasNoTotal() throws IOException {
+  void aScrollWhoseListCannotBeStoredIsRefused() throws IOException {
     served.lists.away = true;
-    for (String options : List.of("'sort':'_doc'", "'query':{'match_all':{}}")) {
-      Reply first = ok(client.call(OPEN, "{'size':40," + options + "}"));
-      Reply second = ok(next(first));
-
-      assertThat(ids(second)).hasSize(5).doesNotContainAnyElementsOf(ids(first));
-      assertThat(List.of(first, second)).allMatch(page -> page.at("/hits/total").isMissingNode());
-    }
     for (String options :
         List.of(
+            "'sort':'_doc'",
+            "'query':{'match_all':{}}",
             "'sort':'pages'",
             "'sort':'pages','track_total_hits':false",
             "'sort':'_doc','query':{'match':{'body':'order'}}",
@@ -199,6 +195,46 @@ class ExportTest {
 
     assertThat(first.status()).as(first.body()).isEqualTo(status);
     assertThat(first.at("/hits/total/value").asInt()).isEqualTo(status == 200 ? 45 : 0);
+  }
+
+  @Test
+  void aLargeScrollThatIsNotListedInTimeIsRefused() throws IOException {
+    var many = new Finding.Ranked(List.of(), 200_000, true, List.of());
+    var count = new Answer.Found(many, new Coverage(8, ShardSet.range(0, 8)));
+    served.collection.onSearch =
+        search ->
+            served.collection.forcedAnswer =
+                CompletableFuture.completedFuture(
+                    search.countUpTo() == 0 ? new Answer.Overloaded("busy") : count);
+
+    assertThat(client.call(OPEN, "{'size':7,'sort':'_doc'}").status()).isEqualTo(429);
+  }
+
+  @Test
+  void aSlowPageIsStillFilledUp() throws IOException {
+    Reply first = ok(client.call(OPEN_BRIEFLY, "{'size':7,'sort':'_doc'}"));
+    ok(client.call("DELETE /archive/_doc/" + IDS.get(8)));
+    served.collection.onSearch =
+        _ -> {
+          served.clock.advance(Duration.ofSeconds(6));
+          served.collection.onSearch = _ -> {};
+        };
+
+    assertThat(ids(ok(next(first)))).hasSize(7).endsWith(IDS.get(14));
+  }
+
+  @Test
+  void aFirstIdMayBeSentAgainIfItsPageCouldNotBeWritten() throws IOException {
+    for (int i = 0; i < 14; i++) {
+      put(IDS.get(i), "{'body':'" + "order ".repeat(20_000) + "'}");
+    }
+    Reply first = ok(client.call(OPEN_BRIEFLY, "{'size':7,'sort':'_doc'}"));
+    served.afterSpendingToken = () -> served.clock.advance(Duration.ofSeconds(11));
+    assertThat(next(first).status()).isEqualTo(429);
+    served.afterSpendingToken = () -> {};
+
+    assertThat(ids(ok(next(first)))).isEqualTo(IDS.subList(7, 14));
+    assertThat(next(first).status()).isEqualTo(400);
   }
 
   @Test

@@ -42,6 +42,10 @@ final class Served implements AutoCloseable {
         "notes": {"enabled": false},
         "court": {"properties": {"fee": {"type": "double"}}}}}
       """;
+
+  /** Runs between finding the second page of a scroll and writing it. */
+  volatile Runnable afterSpendingToken = () -> {};
+
   static final CollectionSpec COLLECTION =
       new CollectionSpec("archive", 8, MappingJson.parse(MAPPING.getBytes(UTF_8)));
 
@@ -81,8 +85,25 @@ final class Served implements AutoCloseable {
     server = new HttpServer(settings, threads, meters);
     indices = new Indices(through.apply(new SoleCollection(COLLECTION, collection, collection)));
     server.serve(
-        CollectionApi.routes(indices, () -> SearchDefaults.STANDARD, ScrollTokens.local(), lists));
+        CollectionApi.routes(indices, () -> SearchDefaults.STANDARD, watchedTokens(), lists));
     client = connect();
+  }
+
+  private ScrollTokens watchedTokens() {
+    ScrollTokens tokens = ScrollTokens.local();
+    return new ScrollTokens() {
+      @Override
+      public CompletableFuture<Boolean> spend(long token, long callId, long timeoutNanos) {
+        return tokens
+            .spend(token, callId, timeoutNanos)
+            .whenCompleteAsync((_, _) -> afterSpendingToken.run());
+      }
+
+      @Override
+      public void giveBack(long token, long callId) {
+        tokens.giveBack(token, callId);
+      }
+    };
   }
 
   static Served starting() throws IOException {

@@ -272,6 +272,9 @@ final class Call {
     }
     answered = true;
     int status = response.status().code();
+    if (status >= HttpResponseStatus.BAD_REQUEST.code()) {
+      sender.noteFailure();
+    }
     exchange.answer(response);
     onAnswer.run();
     long tookNanos = resources.clock.nanos() - arrivalNanos;

@@ -22,6 +22,7 @@ public final class Sender implements Requester {
   private final PeerState peer;
   private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private volatile boolean keptWaiting;
+  private volatile Runnable onFailure = () -> {};
 
   Sender(Channel channel, Exchange exchange, long silentSinceNanos, ServerClock clock) {
     this.clock = clock;
@@ -46,6 +47,15 @@ public final class Sender implements Requester {
   @Override
   public void onHangUp(Runnable listener) {
     var _ = hungUp.thenRun(listener);
+  }
+
+  /** Runs just before an error is sent, as it may be in place of an answer that finds no room. */
+  public void onFailure(Runnable listener) {
+    onFailure = listener;
+  }
+
+  void noteFailure() {
+    onFailure.run();
   }
 
   public boolean hasHungUp() {

@@ -119,6 +119,61 @@ class PagesTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("directions")
+  void anIndexThatLacksASortedFieldHasEveryValueMissing(String order) {
+    String start = "/years-" + order;
+    calls.ok("PUT " + start + "-1", "");
+    calls.ok("PUT " + start + "-2", "{'mappings': {'properties': {'at': {'type': 'date'}}}}");
+    calls.ok("PUT " + start + "-1/_doc/x", "{}");
+    calls.ok("PUT " + start + "-1/_doc/y", "{}");
+    calls.ok("PUT " + start + "-2/_doc/a", "{'at': '2020-01-01'}");
+    calls.ok("PUT " + start + "-2/_doc/b", "{'at': '2021-01-01'}");
+    String body =
+        "{%s 'size': 1, 'sort': [{'at': {'order': '%s', 'unmapped_type': 'date'}}, '_id']}";
+
+    var seen = new ArrayList<String>();
+    for (String after = ""; seen.size() < 9; ) {
+      JsonNode hit =
+          calls.ok("POST " + start + "-*/_search", body.formatted(after, order)).at("/hits/hits/0");
+      if (hit.isMissingNode()) {
+        break;
+      }
+      seen.add(hit.get("_id").asText());
+      after = "'search_after': " + hit.get("sort") + ",";
+    }
+
+    assertThat(String.join("", seen)).isEqualTo(order.equals("asc") ? "abxy" : "baxy");
+  }
+
+  private static List<String> directions() {
+    return List.of("asc", "desc");
+  }
+
+  @Test
+  void aFieldAliasStandsForNothingInAnIndexThatLacksIt() {
+    String fields = "{'mappings': {'properties': {'name': {'type': '%s'} %s}}}";
+    calls.ok("PUT /named-1", fields.formatted("long", ""));
+    calls.ok(
+        "PUT /named-2",
+        fields.formatted("keyword", ", 'court': {'type': 'alias', 'path': 'name'}"));
+    calls.ok("PUT /named-3", fields.formatted("keyword", ""));
+    calls.ok("PUT /named-1/_doc/number", "{'name': 1}");
+    calls.ok("PUT /named-2/_doc/opinion", "{'name': 'tax'}");
+    calls.ok("PUT /named-3/_doc/letter", "{'name': 'front desk'}");
+
+    for (String names : List.of("named-2,named-3", "named-*")) {
+      JsonNode answer =
+          calls.ok(
+              "POST /" + names + "/_search",
+              "{'sort': ['court', '_id'], 'aggs': {'a': {'terms': {'field': 'court'}}}}");
+
+      assertThat(answer.at("/aggregations/a/buckets").findValuesAsText("key"))
+          .containsExactly("tax");
+      assertThat(answer.at("/hits/hits/0/_id").asText()).isEqualTo("opinion");
+    }
+  }
+
   @Test
   void valuesThatTwoIndicesShareAreNoPlaceToGoOnFrom() {
     for (String index : List.of("twin-1", "twin-2")) {

@@ -1,7 +1,5 @@
 package quillstone.api.aggregation;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +9,7 @@ import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.QueryParser;
+import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
@@ -126,7 +125,10 @@ record AggregationScope(
     }
     if (field == null) {
       UnmappedFields.requireIgnored(mapping, name);
-      return requireNonNullElse(queries.searched().field(name), Mapping.Field.of(name, ifUnmapped));
+      Mapping.Field other = queries.searched().field(name);
+      return other == null
+          ? Mapping.Field.of(name, ifUnmapped)
+          : MappingUnions.borrowed(name, other);
     }
     if (ifUnmapped.isDate()
         ? !field.type().isDate()

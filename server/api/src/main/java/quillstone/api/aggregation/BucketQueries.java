@@ -72,12 +72,15 @@ record BucketQueries(Mapping mapping) {
       case Value.Numeric(long number) -> range(buckets, number);
       case Value.Missing _, Value.Score _ ->
           new Query.Bool(
-              List.of(),
-              List.of(),
-              List.of(new Query.MatchAll()),
-              List.of(new Query.Exists(field.name())),
-              0);
+              List.of(), List.of(), List.of(new Query.MatchAll()), List.of(anyValue(field)), 0);
     };
+  }
+
+  /** A text of signs or stop words exists, but has no term by which it could be counted. */
+  private static Query anyValue(Mapping.Field field) {
+    return field.type() == Mapping.Type.TEXT
+        ? new Query.TermRange(field.name(), null, true, null, true)
+        : new Query.Exists(field.name());
   }
 
   private static Query range(Facet buckets, long key) {

@@ -92,7 +92,7 @@ record CompositeAggregation(
   private void writeKey(JsonGenerator json, String field, List<Value> values) throws IOException {
     json.writeObjectFieldStart(field);
     for (int i = 0; i < values.size(); i++) {
-      sources.get(i).write(json, values.get(i));
+      sources.get(i).write(json, values.get(i), field.equals("after_key"));
     }
     json.writeEndObject();
   }

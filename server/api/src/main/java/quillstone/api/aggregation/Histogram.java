@@ -57,7 +57,7 @@ record Histogram(
   /** The facet, with a bucket for documents with no value if the options give one in its place. */
   static Facet orMissing(
       Facet facet, Options options, KeyFormat format, DoubleToLongFunction keyOf) {
-    double missing = format.read(options, "missing");
+    double missing = format.readMissing(options);
     return Double.isNaN(missing)
         ? facet
         : new Facet.OrMissing(facet, new Value.Numeric(keyOf.applyAsLong(missing)));

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.OptionalDouble;
 import org.apache.lucene.util.BytesRef;
 import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
@@ -19,6 +21,8 @@ import quillstone.model.search.Value;
 
 /** How an aggregation reads and writes the values of its field. A date is its millisecond. */
 record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, AggregationScope scope) {
+  private static final String MISSING = "missing";
+
   static KeyFormat parse(AggregationScope scope, Options options, Mapping.Field field) {
     boolean isDate = field.type().isDate() || scope.mapping().field(field.name()) == null;
     Options given = isDate ? options : Options.empty(options.name());
@@ -53,6 +57,52 @@ record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, Aggregation
     }
   }
 
+  /** Reads {@code missing} as a document's value is read, so that 1900 may be a year. */
+  double readMissing(Options options) {
+    JsonNode node = options.node(MISSING);
+    if (node != null && node.isNumber() && field.type().isDate()) {
+      for (DateFormat format : List.of(dates, field.dates())) {
+        OptionalDouble millis = millisIfDate(format, node.asText());
+        if (millis.isPresent()) {
+          scope.shared().dates.add(millis.getAsDouble());
+          return millis.getAsDouble();
+        }
+      }
+    }
+    return read(options, MISSING);
+  }
+
+  /** The same as the key of its own bucket. */
+  Value readMissingKey(Options options) {
+    if (field.type().isDate()) {
+      return new Value.Numeric((long) Math.floor(readMissing(options)));
+    }
+    Value key = readKey(options, MISSING);
+    if (field.type() == Mapping.Type.LONG
+        && Numbers.decimal(options.required(MISSING)).stripTrailingZeros().scale() > 0) {
+      throw options.invalid(MISSING, "a whole number, as the field's values are");
+    }
+    return key;
+  }
+
+  /** Whether a date's text would be read as the same moment. */
+  boolean readsBack(long millis) {
+    return millisIfDate(dates, printDate(millis)).equals(OptionalDouble.of((double) millis));
+  }
+
+  private OptionalDouble millisIfDate(DateFormat format, String text) {
+    try {
+      return OptionalDouble.of(parse(format, text));
+    } catch (InvalidValueException _) {
+      return OptionalDouble.empty();
+    }
+  }
+
+  private double parse(DateFormat format, String date) {
+    var math = new DateMath(format, zone, scope.nowMillis(), false);
+    return NumberSummary.realOf(field.type(), math.parse(field, date, false));
+  }
+
   /** Reads a value of the field, as the key of its own bucket. */
   Value readKey(Options options, String key) {
     String text = options.required(key);
@@ -76,8 +126,7 @@ record KeyFormat(Mapping.Field field, DateFormat dates, ZoneId zone, Aggregation
 
   /** Throws {@link InvalidValueException} for what is no date. */
   double millisOf(String date) {
-    var math = new DateMath(dates, zone, scope.nowMillis(), false);
-    double millis = NumberSummary.realOf(field.type(), math.parse(field, date, false));
+    double millis = parse(dates, date);
     scope.shared().dates.add(millis);
     return millis;
   }

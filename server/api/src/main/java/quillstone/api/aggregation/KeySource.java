@@ -72,14 +72,18 @@ record KeySource(String name, Facet.Source source, KeyFormat format, boolean pri
     return format.readKey(after, name);
   }
 
-  void write(JsonGenerator json, Value value) throws IOException {
+  /**
+   * @param comesBack whether it is for {@code after_key}, where a date is given in milliseconds if
+   *     its format would lose a part of it
+   */
+  void write(JsonGenerator json, Value value, boolean comesBack) throws IOException {
     json.writeFieldName(name);
     Mapping.Type type = format.field().type();
     if (!(value instanceof Value.Numeric(long number))) {
       json.writeString(value instanceof Value.Text(String text) ? text : null);
     } else if (source.buckets() instanceof Facet.ByStep step) {
       json.writeNumber(startOf(step, number));
-    } else if (printsDates) {
+    } else if (printsDates && (!comesBack || format.readsBack(number))) {
       json.writeString(format.printDate(number));
     } else if (type == Mapping.Type.DOUBLE) {
       json.writeNumber(NumberSummary.realOf(type, number));

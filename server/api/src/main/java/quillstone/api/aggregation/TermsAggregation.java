@@ -55,7 +55,7 @@ record TermsAggregation(
     var _ = options.choice("show_term_doc_count_error", "false");
     Facet facet = facetOf(scope, field);
     if (options.node("missing") != null && !field.equals(INDEX)) {
-      facet = new Facet.OrMissing(facet, format.readKey(options, "missing"));
+      facet = new Facet.OrMissing(facet, format.readMissingKey(options));
     }
     int place = scope.count(facet);
     Siblings inner =

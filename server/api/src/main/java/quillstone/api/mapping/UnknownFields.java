@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import quillstone.model.schema.FieldRules.Dynamic;
 import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.PathSet;
+import quillstone.model.schema.SourceFilter;
 
 /** Finds the fields of a source that a mapping lacks, and is to add or to refuse. Thread-safe. */
 final class UnknownFields {
@@ -48,7 +50,7 @@ final class UnknownFields {
   /** The definitions that a valid source calls for, by path. Throws if one is not allowed. */
   ObjectNode of(byte[] source) {
     try (JsonParser json = Json.VALIDATED.createParser(source)) {
-      var walk = new Walk(json);
+      var walk = new Walk(json, source);
       json.nextToken();
       walk.members(new Parent("", 0, rules.getOrDefault("", Dynamic.FALSE)));
       return walk.found;
@@ -75,7 +77,13 @@ final class UnknownFields {
     /** Those of the found fields that were chosen for a whole number. */
     private final Set<String> whole = new HashSet<>();
 
-    Walk(JsonParser json) {
+    /** Whether each field alias that has been met has a value anywhere in the source. */
+    private final Map<String, Boolean> valued = new HashMap<>(0);
+
+    private final byte[] source;
+
+    Walk(JsonParser json, byte[] source) {
+      this.source = source;
       this.json = json;
     }
 
@@ -98,7 +106,10 @@ final class UnknownFields {
         int dot = rest.indexOf('.');
         String name = dot < 0 ? rest : rest.substring(0, dot);
         String path = parent.pathOf(name);
-        if (aliases.containsKey(path) && !json.hasToken(JsonToken.VALUE_NULL)) {
+        if (aliases.containsKey(path)) {
+          if (!valued.computeIfAbsent(path, _ -> SourceFilter.hasValueAt(path, source))) {
+            return;
+          }
           // No query could find the value, so one that excludes by this name would match it.
           throw new ApiException(
               400,

@@ -1,6 +1,8 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -139,10 +141,7 @@ record MatchMode(
         .boosts()
         .forEach(
             (field, boost) -> {
-              Object key =
-                  field.type() == Mapping.Type.TEXT && !field.distinctTerms()
-                      ? Analyzers.ofQueries(field)
-                      : field;
+              Object key = field.type() == Mapping.Type.TEXT ? Analyzers.ofQueries(field) : field;
               groups.computeIfAbsent(key, _ -> new LinkedHashMap<>()).put(field, boost);
             });
     var clauses = new ArrayList<@Nullable Query>();
@@ -158,7 +157,8 @@ record MatchMode(
 
   private @Nullable Query blended(FieldExpansion expansion, Map<Field, Float> group, String text) {
     expansion.count(group.size(), text.length());
-    Query inOne = inField(group.keySet().iterator().next(), text);
+    Field model = Collections.min(group.keySet(), Comparator.comparing(Field::distinctTerms));
+    Query inOne = inField(model, text);
     return inOne == null ? null : mapLeaves(inOne, leaf -> inEach(expansion, group, leaf));
   }
 
@@ -173,11 +173,16 @@ record MatchMode(
     if (!(leaf instanceof Query.Phrase(_, List<String> terms, List<Integer> positions, _))) {
       return leaf;
     }
+    var reading = new TermGraph.Reading(terms, positions);
     var phrases = new ArrayList<Query>();
     group.forEach(
         (field, boost) ->
             phrases.add(
-                Queries.boosted(new Query.Phrase(field.name(), terms, positions, 0), boost)));
+                Queries.boosted(
+                    field.distinctTerms()
+                        ? Queries.joined(reading.words(field.name()), /* all= */ true)
+                        : reading.phrase(field.name(), 0),
+                    boost)));
     return Queries.bestOf(phrases, tieBreaker);
   }
 

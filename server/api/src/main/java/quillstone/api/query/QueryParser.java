@@ -57,6 +57,7 @@ public final class QueryParser {
   private @Nullable Rescoring rescoring;
   private boolean provisional;
   private boolean percolates;
+  private boolean shufflesByTime;
 
   /** The clauses with a {@code _name}. Only a saved search may have any. */
   private @Nullable Map<String, Query> named;
@@ -286,6 +287,15 @@ public final class QueryParser {
     Query query = new MoreLikeThis(context, body, likenesses).build();
     provisional |= query == null;
     return query == null ? NONE : query;
+  }
+
+  /** Whether it has a {@code random_score} with no seed. */
+  public boolean shufflesByTime() {
+    return shufflesByTime;
+  }
+
+  void noteShuffleByTime() {
+    shufflesByTime = true;
   }
 
   public boolean percolates() {

@@ -86,6 +86,9 @@ record ScoreFunctions(Context context, QueryParser queries) {
   /** The id stands in for any {@code field}, and the time of a walk's start for a seed. */
   private ScoreCurve shuffle(Options options) {
     var _ = options.text("field");
+    if (options.text("seed") == null) {
+      queries.noteShuffleByTime();
+    }
     String seed = options.text("seed", Long.toString(context.dates().nowMillis()));
     options.finish();
     return new ScoreCurve.Shuffle(seed.hashCode());

@@ -65,6 +65,11 @@ final class TextQueries {
     synonymsAsPhrases = wanted;
   }
 
+  /** Nobody has asked for that phrase, so a field without positions takes its words. */
+  private boolean asPhrases(Field field) {
+    return synonymsAsPhrases && !field.distinctTerms();
+  }
+
   /** All of the text's terms, or any of them. */
   @Nullable Query words(Field field, String text, boolean all, DateMath dates) {
     if (field.type() != Mapping.Type.TEXT) {
@@ -207,8 +212,7 @@ final class TextQueries {
         clauses.add(
             bestOf(
                 part,
-                reading ->
-                    matching(field, reading, synonymsAsPhrases, near, isOpen ? open : null)));
+                reading -> matching(field, reading, asPhrases(field), near, isOpen ? open : null)));
       }
     }
     if (parts.size() == 1 && !all && TermGraph.isLong(parts.getFirst())) {
@@ -342,7 +346,7 @@ final class TextQueries {
               : bestOf(
                   part,
                   reading ->
-                      synonymsAsPhrases
+                      asPhrases(field)
                           ? reading.phrase(field.name(), 0)
                           : Queries.joined(reading.words(field.name()), true)));
     }

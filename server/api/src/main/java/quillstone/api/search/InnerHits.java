@@ -65,7 +65,7 @@ record InnerHits(
             options.text("name", field),
             from,
             size,
-            Sorting.parse(mapping, NO_URL, options, /* nowMillis= */ 0),
+            Sorting.parse(mapping, queries.searched(), NO_URL, options, /* nowMillis= */ 0),
             fields,
             SearchParser.fetch(
                 mapping, queries, fields == null ? source : fields.fetched(mapping), options),

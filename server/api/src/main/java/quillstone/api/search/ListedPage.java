@@ -81,7 +81,9 @@ record ListedPage(
               Coverage coverage = gap == null ? found.coverage() : gap;
               Map<String, Hit> byId = byId(found);
               List<String> live = taken.ids.stream().filter(byId::containsKey).toList();
-              boolean late = !live.isEmpty() && nanos.getAsLong() - lastTryNanos > 0;
+              // Only a page that says it is partial may be short, since clients stop at one.
+              boolean late =
+                  coverage.partial() && !live.isEmpty() && nanos.getAsLong() - lastTryNanos > 0;
               if (live.size() < search.limit() && !taken.next.isAtEnd() && !late) {
                 return fillUp(
                     new Taken(live, taken.next),

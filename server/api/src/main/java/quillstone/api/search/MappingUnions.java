@@ -39,6 +39,28 @@ public final class MappingUnions {
     }
   }
 
+  /** Another index's field, under a name by which an index that lacks it finds no values. */
+  public static Mapping.Field borrowed(String name, Mapping.Field other) {
+    return other.name().equals(name)
+        ? other
+        : new Mapping.Field(
+            name,
+            name,
+            other.type(),
+            other.analysis(),
+            other.ignoreAbove(),
+            other.format(),
+            other.ignoreMalformed(),
+            other.nullValue(),
+            List.of(),
+            other.leadingWildcards(),
+            other.tuning(),
+            other.analyzer(),
+            other.searchAnalyzer(),
+            other.quoteAnalyzer(),
+            other.distinctTerms());
+  }
+
   /** The fields of all the indices, under each of their rules. The first has every field. */
   public static List<Mapping> of(List<Index> indices) {
     var fields = new LinkedHashMap<String, Mapping.Field>();
@@ -51,6 +73,24 @@ public final class MappingUnions {
       mapping.rules().aliases().forEach(aliases::putIfAbsent);
       disabled.addAll(mapping.disabled());
       leniencies.add(Leniency.of(mapping));
+    }
+    for (Index index : indices) {
+      Mapping own = index.spec().mapping();
+      own.rules()
+          .aliases()
+          .forEach(
+              (alias, target) -> {
+                // Another index's field of the target's name says nothing about the alias.
+                Mapping.Field meant = own.field(target);
+                Mapping.Field first = fields.get(target);
+                if (meant != null
+                    && first != null
+                    && !fields.containsKey(alias)
+                    && (meant.type() != first.type() || !meant.format().equals(first.format()))) {
+                  fields.put(alias, borrowed(alias, meant));
+                  aliases.remove(alias);
+                }
+              });
     }
     if (leniencies.isEmpty()
         || leniencies.getFirst().unindexed().stream()

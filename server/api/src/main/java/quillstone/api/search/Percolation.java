@@ -24,6 +24,7 @@ import quillstone.http.ApiException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Condition;
 import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceFilter;
 import quillstone.model.schema.SourceParser;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Fetch;
@@ -88,6 +89,7 @@ final class Percolation {
   /** Analyzes the documents, and gives what finds the saved searches that are to be tried. */
   Query candidates(SearchAccount account) {
     try {
+      sources.values().forEach(this::requireNoValueAtAlias);
       documents =
           AnalysisDeadline.within(
               account::poll,
@@ -97,6 +99,21 @@ final class Percolation {
           400, "mapper_parsing_exception", "the document of [percolate]: " + e.getMessage());
     }
     return shown(SavedQueryTerms.candidates(mapping, clause.field().name(), documents.analyzed()));
+  }
+
+  /** As in a put. No saved search could find such a value. */
+  private void requireNoValueAtAlias(byte[] source) {
+    mapping
+        .rules()
+        .aliases()
+        .forEach(
+            (alias, path) -> {
+              if (SourceFilter.hasValueAt(alias, source)) {
+                throw new InvalidValueException(
+                    "field [%s] is an alias, and takes no value: give it as [%s]"
+                        .formatted(alias, path));
+              }
+            });
   }
 
   /** Runs a candidate on the documents. What it keeps is charged to the first account. */

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,7 +29,7 @@ import quillstone.model.search.Value;
 /**
  * Runs one page of a scroll. The first lists the matches, and each later one goes on in that list.
  *
- * <p>Only a scroll that no edit can affect may do without a list: one of every document, in the
+ * <p>Only a huge scroll that no edit can affect does without a list: one of every document, in the
  * order of ids. It is then a walk by {@code search_after}, with no total for a client to stop at.
  */
 final class ScrollRun implements Searches {
@@ -176,9 +175,6 @@ final class ScrollRun implements Searches {
                     listed.coverage.sharedWith(counted.coverage()));
               }
               boolean large = counted.ranked().total() > LARGE_IDS;
-              if (large && needsNoList()) {
-                return plan.searches().search(search, false, dueNanos + time.addedNanos());
-              }
               boolean late = failure instanceof Answer.Found;
               return completedFuture(large && late ? NEEDS_TIME : failure);
             })
@@ -282,20 +278,10 @@ final class ScrollRun implements Searches {
                 lists.keep(
                     new SpooledPieces(pieces, pieces.size(), time),
                     afterThirds(2, dueNanos + time.addedNanos()) - nanos.getAsLong()))
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            thrown ->
-                needsNoList()
-                    ? completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(thrown))
         .thenComposeAsync(
-            kept -> {
-              long deadlineNanos = dueNanos + time.addedNanos();
-              return kept.isEmpty()
-                  ? plan.searches().search(search, false, deadlineNanos)
-                  : page(search, new ListPlace(kept.get(), size, 0), deadlineNanos)
-                      .thenApply(page -> withCounts(page, counted, listed, size));
-            },
+            kept ->
+                page(search, new ListPlace(kept, size, 0), dueNanos + time.addedNanos())
+                    .thenApply(page -> withCounts(page, counted, listed, size)),
             Indices.OFF_LOOP);
   }
 

@@ -10,14 +10,26 @@ import java.util.concurrent.CompletableFuture;
 public interface ScrollTokens {
   /**
    * Completes within the time, with false if the token is known to have been spent by another call.
-   * Requests with one {@code callId}, other than 0, are attempts of one call.
+   * Requests with one {@code callId} are attempts of one call.
    */
   CompletableFuture<Boolean> spend(long token, long callId, long timeoutNanos);
+
+  /** Undoes what that call has spent, since its client did not get the page. */
+  void giveBack(long token, long callId);
 
   /** For a coordinator that is the only one. */
   static ScrollTokens local() {
     var spent = new SpentTokens();
-    return (token, callId, _) ->
-        CompletableFuture.completedFuture(spent.spend(token, callId == 0 ? new Object() : callId));
+    return new ScrollTokens() {
+      @Override
+      public CompletableFuture<Boolean> spend(long token, long callId, long timeoutNanos) {
+        return CompletableFuture.completedFuture(spent.spend(token, callId));
+      }
+
+      @Override
+      public void giveBack(long token, long callId) {
+        spent.giveBack(token, callId);
+      }
+    };
   }
 }

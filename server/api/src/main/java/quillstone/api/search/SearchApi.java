@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -146,7 +147,7 @@ public final class SearchApi {
         _ -> {});
   }
 
-  /** Only a page that was found spends its token, so a refused one can be asked for again. */
+  /** Only a page that is sent spends its token, so a refused one can be asked for again. */
   private CompletableFuture<Result> unlessRepeated(Request request, Result page, long token) {
     if (token == 0 || page.status() != 200) {
       return CompletableFuture.completedFuture(page);
@@ -154,8 +155,10 @@ public final class SearchApi {
     var refusal =
         ApiException.badRequest(
             "this [scroll_id] has been used: always send the [_scroll_id] of the latest page");
+    long call = request.callId() == 0 ? ThreadLocalRandom.current().nextLong() : request.callId();
+    request.sender().onFailure(() -> tokens.giveBack(token, call));
     return tokens
-        .spend(token, request.callId(), (page.dueNanos() - request.clock().nanos()) / 2)
+        .spend(token, call, (page.dueNanos() - request.clock().nanos()) / 2)
         .thenApply(first -> first ? page : Result.failed(refusal));
   }
 

@@ -24,6 +24,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
 import quillstone.model.search.Slice;
+import quillstone.model.search.SortKey;
 
 /**
  * Reads a search's body and URL. Where both give an option, the URL wins.
@@ -105,7 +106,7 @@ record SearchParser(
       throw ApiException.badRequest(
           "from + size may be at most " + MAX_WINDOW + ": use [search_after] to page further");
     }
-    Sorting sorting = Sorting.parse(mapping, url, body, clockMillis);
+    Sorting sorting = Sorting.parse(mapping, searched, url, body, clockMillis);
     if (sorting.after() != null && from > 0) {
       throw ApiException.badRequest("[from] must be 0 when [search_after] is used");
     }
@@ -145,6 +146,13 @@ record SearchParser(
     boolean isWalk = scroll != null || pit != null;
     boolean listed = scroll != null && scroll.place() != null;
     Query asked = query(parser, url, body, listed);
+    if (parser.shufflesByTime()
+        && !isWalk
+        && sorting.after() != null
+        && sorting.keys().stream().anyMatch(key -> key.name().equals(SortKey.SCORE))) {
+      throw ApiException.badRequest(
+          "each page would have another order: give [random_score] a [seed], and start at the first page");
+    }
     Query unfiltered = filter.isEmpty() ? null : asked;
     boolean showsRevisions = url.flag(SEQ_NO, body.flag(SEQ_NO, false));
     var search =

@@ -175,7 +175,7 @@ record SearchPlan(
     if (!IntStream.range(0, whole.keys().size())
         .allMatch(i -> whole.keys().get(i).comparesWith(own.keys().get(i)))) {
       throw ApiException.badRequest(
-          "[%s] lacks a field of the [sort], or has it with another type than the other indices"
+          "[%s] has a field of the [sort] with another type than the other indices"
               .formatted(index.name()));
     }
   }

@@ -12,6 +12,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
 
@@ -30,8 +31,9 @@ public final class SharedScrollTokens implements ScrollTokens {
    * not taken for a second use.
    */
   sealed interface Message {
+    /** One that is undone needs no verdict. A node of 0.6 takes it for a duplicate. */
     @Tag(1)
-    record Spend(long call, long token) implements Message {}
+    record Spend(long call, long token, @Added(1) boolean undone) implements Message {}
 
     @Tag(2)
     record Verdict(long call, boolean first) implements Message {}
@@ -64,7 +66,7 @@ public final class SharedScrollTokens implements ScrollTokens {
     var result = new CompletableFuture<Boolean>();
     loop.execute(
         () -> {
-          long number = callId == 0 ? loop.random().nextLong() : callId ^ token;
+          long number = callId ^ token;
           Call twin = calls.get(number);
           if (twin != null) {
             var _ = twin.result.thenAccept(result::complete);
@@ -72,15 +74,23 @@ public final class SharedScrollTokens implements ScrollTokens {
           }
           List<NodeId> all = coordinators.get();
           calls.put(number, new Call(new HashSet<>(all), result));
-          all.forEach(node -> port.send(node, new Message.Spend(number, token)));
+          all.forEach(node -> port.send(node, new Message.Spend(number, token, false)));
           loop.schedule(Math.clamp(timeoutNanos, 0, PATIENCE_NANOS), () -> end(number, true));
         });
     return result;
   }
 
+  @Override
+  public void giveBack(long token, long callId) {
+    var undo = new Message.Spend(callId ^ token, token, true);
+    loop.execute(() -> coordinators.get().forEach(node -> port.send(node, undo)));
+  }
+
   private void receive(NodeId from, Message message) {
     switch (message) {
-      case Message.Spend(long call, long token) ->
+      case Message.Spend(long call, long token, boolean undone) when undone ->
+          spent.giveBack(token, call);
+      case Message.Spend(long call, long token, _) ->
           port.send(from, new Message.Verdict(call, spent.spend(token, call)));
       case Message.Verdict(long number, boolean first) -> {
         Call call = calls.get(number);

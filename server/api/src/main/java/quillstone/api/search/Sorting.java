@@ -40,22 +40,26 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
   private static final List<SortedField> BY_SCORE =
       List.of(SortedField.builtIn(SortKey.SCORE, true));
 
-  static Sorting parse(Mapping mapping, Parameters url, Options body, long nowMillis) {
+  /**
+   * @param searched the fields of all the indices that the request names
+   */
+  static Sorting parse(
+      Mapping mapping, Mapping searched, Parameters url, Options body, long nowMillis) {
     var keys = new ArrayList<SortedField>();
     for (JsonNode node : body.nodes("sort")) {
       if (node.isTextual()) {
-        keys.add(key(mapping, node.asText(), Options.empty("sort")));
+        keys.add(key(mapping, searched, node.asText(), Options.empty("sort")));
       } else {
         Options fields = Options.of("sort", node);
         for (String field : fields.otherKeys()) {
-          keys.add(key(mapping, field, order(fields.requiredNode(field))));
+          keys.add(key(mapping, searched, field, order(fields.requiredNode(field))));
         }
       }
     }
     for (String spec : url.list("sort")) {
       String[] sides = spec.split(":", 2);
       Options order = sides.length == 1 ? Options.empty("sort") : order(TextNode.valueOf(sides[1]));
-      keys.add(key(mapping, sides[0], order));
+      keys.add(key(mapping, searched, sides[0], order));
     }
     if (keys.size() > MAX_KEYS) {
       throw ApiException.badRequest("[sort] may have at most " + MAX_KEYS + " keys");
@@ -210,7 +214,7 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
     return Options.ofShorthand("sort", node, "order");
   }
 
-  private static SortedField key(Mapping mapping, String name, Options options) {
+  private static SortedField key(Mapping mapping, Mapping searched, String name, Options options) {
     if (name.equals("_script") || name.equals("_geo_distance")) {
       throw ApiException.badRequest(
           "a sort by [" + name + "] is not supported: index the value as a field");
@@ -230,7 +234,10 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
             : SortKey.Blend.valueOf(mode.toUpperCase(Locale.ROOT));
     String unmappedType = options.text("unmapped_type");
     options.finish();
-    Mapping.Field field = mapping.field(name);
+    Mapping.Field own = mapping.field(name);
+    Mapping.Field elsewhere = own == null && mapping.ignores(name) ? searched.field(name) : null;
+    // Its shards then find every value missing, so their hits compare with the other indices'.
+    Mapping.Field field = elsewhere == null ? own : MappingUnions.borrowed(name, elsewhere);
     if (score || name.equals(SortKey.ID) || SortedField.ANY_ORDER.contains(name)) {
       return SortedField.builtIn(name, descending);
     }

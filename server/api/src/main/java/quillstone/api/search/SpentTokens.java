@@ -7,14 +7,18 @@ final class SpentTokens {
   /** About 5 MB. A client sends its first id again long before so many scrolls have begun. */
   private static final int MOST = 1 << 16;
 
-  private final LinkedHashMap<Long, Object> spenders = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Long> spenders = new LinkedHashMap<>();
 
   /** Whether no other spender came first. */
-  synchronized boolean spend(long token, Object spender) {
-    Object first = spenders.putIfAbsent(token, spender);
+  synchronized boolean spend(long token, long spender) {
+    Long first = spenders.putIfAbsent(token, spender);
     if (spenders.size() > MOST) {
       spenders.pollFirstEntry();
     }
-    return first == null || first.equals(spender);
+    return first == null || first == spender;
+  }
+
+  synchronized void giveBack(long token, long spender) {
+    spenders.remove(token, spender);
   }
 }

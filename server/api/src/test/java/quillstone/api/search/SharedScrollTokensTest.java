@@ -19,6 +19,19 @@ class SharedScrollTokensTest {
           .map(boot -> SharedScrollTokens.start(boot.loop(), boot.network(), () -> NODES))
           .toList();
 
+  private long calls;
+
+  @Test
+  void aTokenThatIsGivenBackCanBeSpentAtAnyCoordinator() {
+    assertThat(spend(0, 1)).isTrue();
+
+    tokens.getFirst().giveBack(1, calls << 32);
+    assertThat(spend(0, 2)).as("a round trip to each").isTrue();
+
+    assertThat(spend(1, 1)).isTrue();
+    assertThat(spend(2, 1)).isFalse();
+  }
+
   @Test
   void aTokenIsSpentOnceWhicheverCoordinatorIsAskedAndThoughMessagesRepeat() {
     world.fabric().setDuplication(0.5);
@@ -50,6 +63,6 @@ class SharedScrollTokensTest {
   }
 
   private boolean spend(int coordinator, long token) {
-    return world.await(tokens.get(coordinator).spend(token, 0, SECONDS.toNanos(5)));
+    return world.await(tokens.get(coordinator).spend(token, ++calls << 32, SECONDS.toNanos(5)));
   }
 }
