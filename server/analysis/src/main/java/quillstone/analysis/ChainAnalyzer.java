@@ -62,6 +62,7 @@ public final class ChainAnalyzer extends Analyzer {
   private final @Nullable Analyzer behindFolding;
 
   private final Map<Kind, Analyzer> ofOneTerm = new ConcurrentHashMap<>();
+  private final Map<Integer, Analyzer> shortened = new ConcurrentHashMap<>(1);
   private final List<OlderSynonyms> older;
   private volatile @Nullable Analyzer ofQueries;
 
@@ -207,6 +208,22 @@ public final class ChainAnalyzer extends Analyzer {
   /** Its parts before its synonyms. Null unless it has those, behind one that may drop terms. */
   public @Nullable Analyzer beforeSynonyms() {
     return beforeSynonyms;
+  }
+
+  /**
+   * Its parts up to the last that may give a text several readings. Null unless one behind that may
+   * drop terms.
+   */
+  public @Nullable Analyzer beforeDropping() {
+    int kept = filters.stream().map(Part::kind).toList().lastIndexOf(Kind.STACKING) + 1;
+    if (kept == 0 || filters.stream().skip(kept).noneMatch(it -> it.kind() == Kind.LINEAR)) {
+      return null;
+    }
+    return shortened.computeIfAbsent(
+        kept,
+        _ ->
+            new ChainAnalyzer(
+                charFilters, tokenizer, filters.subList(0, kept), finish, keepsReadings, null));
   }
 
   /** Respells a piece of a word, such as a prefix, as one term. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,46 @@ class FieldOptionsInSearchTest {
             "{'title': 'open records'}",
             "{'title': 'records that are open', 'tags': 'open'}")) {
       assertThat(index.hits(query)).containsExactly(0, 1, 2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pursuant to, in accordance with, under",
+        "pursuant to, in accordance with",
+        "aka, known as, an alias",
+        "in lieu of, instead of, as a substitute for, in the first place of",
+        "the united states of america, the us, a union of states as such"
+      })
+  void equalSynonymsFindEachOtherThoughStopWordsEndOneAndBeginTheNext(String rule)
+      throws IOException {
+    List<String> texts = List.of(rule.split(", "));
+    List<Integer> all = IntStream.range(0, texts.size()).boxed().toList();
+    String analysis =
+        """
+        'filter': {'equals': {'type': '%s', 'synonyms': ['%s']}},
+        'analyzer': {'plain': {'tokenizer': 'standard', 'filter': ['lowercase', 'stop']},
+          'asking': {'tokenizer': 'standard', 'filter': ['lowercase', 'equals', 'stop']}}""";
+    for (String type : List.of("synonym_graph", "synonym")) {
+      try (var index =
+          new MappedIndex(
+              analysis.formatted(type, rule),
+              "'type': 'text', 'analyzer': 'plain', 'search_analyzer': 'asking'",
+              texts.stream().map(text -> "Filed " + text + " rule 12").toArray(String[]::new))) {
+        for (String text : texts) {
+          for (String query :
+              List.of(
+                  "{'match': {'f': {'query': '%s', 'operator': 'and'}}}",
+                  "{'match_phrase': {'f': '%s rule'}}",
+                  "{'match_phrase': {'f': 'filed %s rule 12'}}",
+                  "{'search_box': {'query': 'filed %s'}}")) {
+            assertThat(index.hits(query.formatted(text)))
+                .as("%s: " + query, type, text)
+                .isEqualTo(all);
+          }
+        }
+      }
     }
   }
 

@@ -145,7 +145,7 @@ final class TermGraph {
     var whole = new TermGraph(tokens, 0);
     if (!whole.lateStarts.isEmpty()
         || !whole.earlyEnds.isEmpty()
-        || tokens.stream().anyMatch(token -> token.gap() > 0)) {
+        || tokens.stream().anyMatch(token -> token.gap() + token.before() + token.behind() > 0)) {
       return false;
     }
     double combinations = 1;
@@ -181,20 +181,22 @@ final class TermGraph {
       walk(late, terms.isEmpty() ? 0 : position + 1);
     }
     int start = tokens.get(first).position();
-    written.add(
+    int writtenAt =
         written.isEmpty()
             ? 0
             : written.getLast()
-                + Math.max(position - positions.getLast(), 1 + tokens.get(first).gap()));
+                + Math.max(position - positions.getLast(), 1 + tokens.get(first).gap());
     for (int i = first; i < tokens.size() && tokens.get(i).position() == start; i++) {
       Token token = tokens.get(i);
+      int before = terms.isEmpty() ? 0 : token.before();
       terms.add(token.term());
-      positions.add(position);
+      positions.add(position + before);
+      written.add(writtenAt + before);
       int next = earlyEnds.getOrDefault(i, nextAfter(i));
       if (next < tokens.size()) {
         // Where no token starts, a stop word was.
         int gap = earlyEnds.containsKey(i) ? 1 : tokens.get(next).position() - token.end();
-        walk(next, position + 1 + gap);
+        walk(next, position + before + 1 + token.behind() + gap);
       } else {
         addReading(positions);
         // The index has the gaps closed only if its own analyzer has the synonyms too.
@@ -204,8 +206,8 @@ final class TermGraph {
       }
       terms.removeLast();
       positions.removeLast();
+      written.removeLast();
     }
-    written.removeLast();
   }
 
   private void addReading(List<Integer> places) {

@@ -38,10 +38,24 @@ public final class Analyzers {
    * @param isSynonym whether a rule of synonyms put it there
    * @param offset where it starts among the text's characters
    * @param gap how many stop words stood right before it, if synonyms may have closed that gap
+   * @param before how many dropped words of its reading stand between its position and itself
+   * @param behind how many stand between itself and its end
    */
-  public record Token(String term, int position, int end, boolean isSynonym, int offset, int gap) {
+  public record Token(
+      String term,
+      int position,
+      int end,
+      boolean isSynonym,
+      int offset,
+      int gap,
+      int before,
+      int behind) {
     Token after(int stopWords) {
-      return new Token(term, position, end, isSynonym, offset, stopWords);
+      return new Token(term, position, end, isSynonym, offset, stopWords, before, behind);
+    }
+
+    Token spanning(int from, int to, int droppedBefore, int droppedBehind) {
+      return new Token(term, from, to, isSynonym, offset, gap, droppedBefore, droppedBehind);
     }
   }
 
@@ -140,6 +154,21 @@ public final class Analyzers {
 
   /** The same by any analyzer. A custom one may throw {@link InvalidValueException}. */
   public static List<Token> tokens(Analyzer analyzer, String text, int limit) {
+    List<Token> tokens = tokensAsGiven(analyzer, text, limit);
+    if (!(analyzer instanceof ChainAnalyzer chain) || tokens.stream().noneMatch(Token::isSynonym)) {
+      return tokens;
+    }
+    Analyzer whole = chain.beforeDropping();
+    if (whole != null && tokens.size() < limit) {
+      // Few texts have so many more stop words than other terms.
+      int most = (int) Math.min(Integer.MAX_VALUE, 8L * limit);
+      BrokenSynonyms.mend(tokens, tokensAsGiven(whole, text, most));
+    }
+    Analyzer plain = chain.beforeSynonyms();
+    return plain == null ? tokens : withGaps(tokens, plain, text);
+  }
+
+  private static List<Token> tokensAsGiven(Analyzer analyzer, String text, int limit) {
     var tokens = new ArrayList<Token>();
     try (TokenStream stream = analyzer.tokenStream("", text)) {
       var type = stream.addAttribute(TypeAttribute.class);
@@ -158,16 +187,15 @@ public final class Analyzers {
                 position + length.getPositionLength(),
                 type.type().equals(SynonymGraphFilter.TYPE_SYNONYM),
                 offsets.startOffset(),
+                0,
+                0,
                 0));
       }
       stream.end();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Analyzer plain = analyzer instanceof ChainAnalyzer chain ? chain.beforeSynonyms() : null;
-    return plain != null && tokens.stream().anyMatch(Token::isSynonym)
-        ? withGaps(tokens, plain, text)
-        : tokens;
+    return tokens;
   }
 
   /** Notes each gap that an analyzer leaves on the first of the tokens that start behind it. */
