@@ -18,6 +18,6 @@ Swapping in the graph filter was the first idea. It was dropped unbuilt, since t
 
 **By rule, not by output.** The choice was first made for each output. So if the indexing analyzer lengthened one word to "supreme court" and the search analyzer made another an equal of that, the second was still laid over, and missed. `OlderSynonyms` now rebuilds the query's table rule by rule. The seeded test for that also showed that `intervals` missed a text under `a b => a b, x y z`: with no typed word left, it asked for as many clauses as the longest reading has.
 
-**Still open.** By reading, `TermGraph` takes a reading that lost its last word and the next that lost its first for one reading.
+A reading that lost its last word, beside one that lost its first, was [mended later](a-search-misses-its-own-words-if-stop-words-end-one-synonym-and-begin-the-next.md).
 
 **Test.** `OwnTextTest`: `theOlderFilterFindsAWordThatHasALongerSynonym`, `eachOfSomeEqualsFindsAllOfThem`, `aTextIsFoundIfItWasIndexedWithSomeOfTheSynonyms`, `aTextIsFoundWhicheverOfTheRulesItWasIndexedWith`, `aTextIsFoundWhole`, and one for each of the tester's cases.

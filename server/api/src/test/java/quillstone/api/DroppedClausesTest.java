@@ -29,7 +29,7 @@ class DroppedClausesTest {
         'body': {'type': 'text', 'analyzer': 'english'},
         'tags': {'type': 'text', 'index_options': 'docs'},
         'held': {'type': 'boolean'}, 'filed': {'type': 'date'}, 'year': {'type': 'long'},
-        'folder': {'type': 'keyword'}, 'court': {'properties': {'name': {'type': 'keyword'}}},
+        'folder': {'type': 'keyword', 'ignore_above': 12}, 'court': {'properties': {'name': {'type': 'keyword'}}},
         '@timestamp': {'type': 'date'}, '2nd_seal': {'type': 'keyword'},
         'a b': {'type': 'keyword'}, 'कोर्ट': {'type': 'keyword'}}}}""";
   private static final Mapping MAPPING = MappingJson.parse(bytes(DEFINITION));
@@ -78,6 +78,11 @@ class DroppedClausesTest {
           [body]   ; {'query_string':{'query':'smith AND body:\\'to be\\''}}
           [body]   ; {'simple_query_string':{'query':'smith +-will'}}
           [body]   ; {'search_box':{'query':'smith -(will OR trust)'}}
+          [body]   ; {'bool':{'must_not':{'intervals':{'body':{'match':{'query':'to be'}}}}}}
+          [empty]  ; {'bool':{'must_not':{'query_string':{'query':' '}}}}
+          [folder] ; {'bool':{'must_not':{'term':{'folder':'/sealed/2021/tax'}}}}
+          [folder] ; {'bool':{'must_not':{'terms':{'folder':['a','/sealed/2021/tax']}}}}
+          [folder] ; {'search_box':{'query':'smith -folder:/sealed/2021/tax'}}
           [folder] ; {'range':{'folder':{'lt':'now-1y'}}}
           [kind]   ; {'query_string':{'query':'smith -kind:advert'}}
           [kind]   ; {'search_box':{'query':'smith kind:advert'}}

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** Pages add up to the whole, and a value that an answer gives can be sent back. */
 class PagesTest {
@@ -144,6 +147,55 @@ class PagesTest {
     }
 
     assertThat(String.join("", seen)).isEqualTo(order.equals("asc") ? "abxy" : "baxy");
+  }
+
+  @Test
+  @KnownBug("slices-opened-on-either-side-of-a-swap-miss-and-repeat-documents")
+  void slicesFitTogetherOrAreRefusedAcrossASwap() {
+    calls.ok("PUT /sliced-1", "{'settings': {'number_of_shards': 2}, 'aliases': {'sliced': {}}}");
+    calls.ok("PUT /sliced-2", "{'settings': {'number_of_shards': 3}}");
+    for (int id = 0; id < 20; id++) {
+      calls.ok("PUT /sliced/_doc/" + id, "{}");
+    }
+    calls.ok("POST /_reindex", "{'source': {'index': 'sliced-1'}, 'dest': {'index': 'sliced-2'}}");
+    String slice = "{'size': 99, 'slice': {'id': %d, 'max': 2}}";
+    var seen =
+        new ArrayList<>(
+            calls.ok("POST /sliced/_search?scroll=1m", slice.formatted(0)).findValuesAsText("_id"));
+    calls.ok(
+        "POST /_aliases",
+        "{'actions': [{'remove': {'index': 'sliced-1', 'alias': 'sliced'}}, {'add': {'index': 'sliced-2', 'alias': 'sliced'}}]}");
+
+    Http.Reply second = calls.send("POST /sliced/_search?scroll=1m", slice.formatted(1));
+
+    if (second.status() == 200) {
+      seen.addAll(second.json().findValuesAsText("_id"));
+      assertThat(seen).hasSize(20).doesNotHaveDuplicates();
+    }
+  }
+
+  /** About one search in three misses it, and the first that does ends the test. */
+  @Test
+  @KnownBug("a-fuzzy-search-misses-a-document-whose-spelling-is-edited-meanwhile")
+  void aFuzzyWordFindsADocumentThatIsEditedAmongItsSpellings() {
+    calls.ok("PUT /respelled", "");
+    calls.ok("PUT /respelled/_doc/1", "{'body': 'jansea'}");
+    var over = new AtomicBoolean();
+    var edits =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int n = 0; n < 3000 && !over.get(); n++) {
+                calls.ok("PUT /respelled/_doc/1", "{'body': 'janse%c'}".formatted('a' + n % 8));
+              }
+            });
+    try {
+      while (!edits.isDone()) {
+        assertThat(calls.ids("respelled", "{'query': {'fuzzy': {'body': 'jansen'}}}")).hasSize(1);
+      }
+    } finally {
+      over.set(true);
+      edits.join();
+    }
   }
 
   private static List<String> directions() {

@@ -122,6 +122,7 @@ record Fields(
       return;
     }
     expansion.count(boosts.size(), text.length());
+    checkIsIndexed(text);
     Field blind =
         firstLeftOut(
             field ->
@@ -138,6 +139,20 @@ record Fields(
               "looks for [%s], of which [%s] indexes no word: leave it out, or name a field that does"
                   .formatted(text, blind.name()));
     }
+  }
+
+  /** Reports a value that its keyword leaves out, since documents may have it all the same. */
+  void checkIsIndexed(String value) {
+    if (!expansion.dropped().isStrict()
+        || boosts.isEmpty()
+        || boosts.keySet().stream().anyMatch(field -> value.length() <= field.ignoreAbove())) {
+      return;
+    }
+    expansion
+        .dropped()
+        .unfit(
+            "looks for a value that is longer than the [ignore_above] of [%s], and so is not indexed"
+                .formatted(boosts.keySet().iterator().next().name()));
   }
 
   /** A text field that fails, while no other stands in for it with the same text. */

@@ -82,6 +82,11 @@ record IntervalRules(Context context, Field field) {
     String mode = body.choice("mode", "unordered", "ordered", "unordered_no_overlap");
     Order order =
         body.flag("ordered", false) ? Order.ORDERED : Order.valueOf(mode.toUpperCase(Locale.ROOT));
+    if (parts.isEmpty()) {
+      context
+          .dropped()
+          .unfit("has a rule of [intervals] of which [%s] indexes no word".formatted(field.name()));
+    }
     return parts.isEmpty()
         ? ProximityRules.nothing(field)
         : ProximityRules.near(parts, order, gaps < 0 ? ProximityRule.ANY_GAPS : gaps);

@@ -13,23 +13,25 @@ import quillstone.model.search.Query;
 public final class MappingChange {
   private final Mapping one;
   private final Mapping other;
+  private final boolean keepsSettings;
 
   /** They may come in either order. */
   public MappingChange(Mapping one, Mapping other) {
     int shared = Math.min(one.added().size(), other.added().size());
     this.one = one.asOf(shared);
     this.other = other.asOf(shared);
+    keepsSettings = settingsOf(this.one).equals(settingsOf(this.other));
   }
 
   /** Whether the query that is read matches the same by both. It passes any refusal on. */
   public boolean keeps(Function<Mapping, Query> read) {
-    return (keepsSettings() && one.rules().aliases().equals(other.rules().aliases()))
+    return (keepsSettings && one.rules().aliases().equals(other.rules().aliases()))
         || unscored(read.apply(one)).equals(unscored(read.apply(other)));
   }
 
   /** Whether they differ in nothing that bears on a query, except for their field aliases. */
   boolean keepsSettings() {
-    return settingsOf(one).equals(settingsOf(other));
+    return keepsSettings;
   }
 
   private static List<?> settingsOf(Mapping mapping) {

@@ -178,6 +178,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private quillstone.model.search.Query read(Values options, String text) {
     try {
       if (text.isBlank()) {
+        if (context.dropped().isInExclusion()) {
+          context.dropped().unfit("excludes a query string that is [empty]");
+        }
         return Queries.NONE;
       }
       Query parsed = parse(text);

@@ -1,6 +1,7 @@
 package quillstone.api.query;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ record ValueClauses(Context context) {
 
   Query term(String name, Options options) {
     String value = options.required("value");
+    checkExcluded(name, List.of(value));
     return inAnyCase(
         name, options, literal(value), field -> ValueQueries.term(field, value, context.dates()));
   }
@@ -59,6 +61,7 @@ record ValueClauses(Context context) {
       throw ApiException.malformed("[terms] takes an array of values: look-ups are not supported");
     }
     List<String> values = body.texts(name);
+    checkExcluded(name, values);
     return field(name).each(field -> ValueQueries.terms(field, values, context));
   }
 
@@ -76,6 +79,14 @@ record ValueClauses(Context context) {
     }
     context.ranges().checkWritten(name, from, to, dates, options.text("format") != null);
     return field(name).each(field -> ValueQueries.range(field, from, to, dates));
+  }
+
+  private void checkExcluded(String name, List<String> values) {
+    if (context.dropped().isStrict() && context.dropped().isInExclusion()) {
+      values.stream()
+          .max(Comparator.comparingInt(String::length))
+          .ifPresent(field(name)::checkIsIndexed);
+    }
   }
 
   private Fields field(String name) {
