@@ -56,15 +56,14 @@ class FieldOptionsInSearchTest {
       throws IOException {
     List<String> texts = List.of(rule.split(", "));
     List<Integer> all = IntStream.range(0, texts.size()).boxed().toList();
-    String analysis =
-        """
-        'filter': {'equals': {'type': '%s', 'synonyms': ['%s']}},
-        'analyzer': {'plain': {'tokenizer': 'standard', 'filter': ['lowercase', 'stop']},
-          'asking': {'tokenizer': 'standard', 'filter': ['lowercase', 'equals', 'stop']}}""";
     for (String type : List.of("synonym_graph", "synonym")) {
       try (var index =
           new MappedIndex(
-              analysis.formatted(type, rule),
+              """
+        'filter': {'equals': {'type': '%s', 'synonyms': ['%s']}},
+        'analyzer': {'plain': {'tokenizer': 'standard', 'filter': ['lowercase', 'stop']},
+          'asking': {'tokenizer': 'standard', 'filter': ['lowercase', 'equals', 'stop']}}"""
+                  .formatted(type, rule),
               "'type': 'text', 'analyzer': 'plain', 'search_analyzer': 'asking'",
               texts.stream().map(text -> "Filed " + text + " rule 12").toArray(String[]::new))) {
         for (String text : texts) {
@@ -184,7 +183,6 @@ class FieldOptionsInSearchTest {
     String fields =
         "{'mappings': {'properties': {'q': {'type': 'percolator'}, 'title': {'type': 'text'}, 'caption': {'type': 'alias', 'path': 'title'}}}}";
     try (var index = filled(fields, "{'q': {'match': {'caption': 'smith'}}}")) {
-      String percolate = "{'query': {'percolate': {'field': 'q', 'document': %s}}}";
       for (String value : List.of("[]", "[null]", "{}", "{'a': null}", "'Smith'", "[[], 1]")) {
         String source = "{'caption': " + value + ", 'title': 'Smith'}";
         boolean isValue = value.contains("Smith") || value.contains("1");
@@ -192,7 +190,10 @@ class FieldOptionsInSearchTest {
         assertThat(
                 List.of(
                     index.call("PUT /archive/_doc/other", source),
-                    index.call("POST /archive/_search", percolate.formatted(source))))
+                    index.call(
+                        "POST /archive/_search",
+                        "{'query': {'percolate': {'field': 'q', 'document': %s}}}"
+                            .formatted(source))))
             .as(value)
             .allMatch(reply -> isValue ? reply.status() == 400 : reply.status() < 300);
       }

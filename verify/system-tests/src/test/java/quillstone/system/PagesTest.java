@@ -132,13 +132,16 @@ class PagesTest {
     calls.ok("PUT " + start + "-1/_doc/y", "{}");
     calls.ok("PUT " + start + "-2/_doc/a", "{'at': '2020-01-01'}");
     calls.ok("PUT " + start + "-2/_doc/b", "{'at': '2021-01-01'}");
-    String body =
-        "{%s 'size': 1, 'sort': [{'at': {'order': '%s', 'unmapped_type': 'date'}}, '_id']}";
 
     var seen = new ArrayList<String>();
     for (String after = ""; seen.size() < 9; ) {
       JsonNode hit =
-          calls.ok("POST " + start + "-*/_search", body.formatted(after, order)).at("/hits/hits/0");
+          calls
+              .ok(
+                  "POST " + start + "-*/_search",
+                  "{%s 'size': 1, 'sort': [{'at': {'order': '%s', 'unmapped_type': 'date'}}, '_id']}"
+                      .formatted(after, order))
+              .at("/hits/hits/0");
       if (hit.isMissingNode()) {
         break;
       }

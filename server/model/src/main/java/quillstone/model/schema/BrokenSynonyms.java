@@ -70,9 +70,8 @@ final class BrokenSynonyms {
     var readings = new ArrayList<List<Edge>>();
     for (Edge first : byStart.getOrDefault(start, Set.of())) {
       var reading = new ArrayList<>(List.of(first));
-      while (reading.getLast().to < end
-          && byStart.get(reading.getLast().to) instanceof Set<Edge> next) {
-        reading.add(next.iterator().next());
+      while (reading.getLast().to < end && byStart.containsKey(reading.getLast().to)) {
+        reading.add(byStart.getOrDefault(reading.getLast().to, Set.of()).iterator().next());
       }
       forksOnce &= reading.getLast().to == end;
       if (reading.stream().anyMatch(kept::contains)) {
