@@ -245,7 +245,9 @@ final class MemoryArchive implements Documents, Searches {
             new Stamp(1, ++clock, clock),
             null,
             0,
-            write.action() == Action.PUT ? write.routing() : null);
+            write.action() == Action.PUT ? write.routing() : null,
+            null,
+            write.isUnrouted());
     var change = new Change(old.key(), version, write.body());
     changes.put(write.id(), change);
     storedNanos.put(change.head(), nanos.getAsLong());

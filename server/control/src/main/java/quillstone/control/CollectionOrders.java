@@ -91,6 +91,15 @@ public record CollectionOrders(ControlClient client, Requester requester) {
         .thenApply(receipt -> Operator.accepted(receipt).state());
   }
 
+  /**
+   * Makes a collection routed, unless it is gone. The client then knows the catalog that it met.
+   */
+  public CompletableFuture<Void> route(int id, long timeoutNanos) {
+    return client
+        .order(new Command.OnCollections(new CollectionCommand.Route(id)), timeoutNanos)
+        .thenAccept(_ -> {});
+  }
+
   /** Gives whether it took effect. Either way, the client then knows the catalog that it met. */
   public CompletableFuture<Boolean> remap(CollectionCommand.Remap remap) {
     return CompletableFuture.completedFuture(remap)

@@ -46,6 +46,8 @@ public final class WritePath {
     path = new JoinGate(path, id, means.documents(), service::catalog, nanos);
     // A feed that is replayed during a restore undoes nothing that the backup has.
     path = new RestoredTies(path);
+    // The collection is routed before a write names a routing.
+    path = new RoutingGate(path, means.controllers(), entry);
     // A write that could lose to a restore's copy is refused.
     path = new RestoreGate(path, means.controllers(), id);
     if (entrance == Entrance.ON_SITE) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
@@ -29,7 +30,7 @@ import quillstone.testkit.world.Fabric;
 
 /** What two writes of one id say of the document that each replaced, and what that costs. */
 class OverlappingWritesTest {
-  private final Script s = new Script();
+  private Script s = new Script();
 
   @Test
   void onlyOneOfTwoPutsCreatesTheDocument() {
@@ -92,8 +93,10 @@ class OverlappingWritesTest {
     assertThat(overtake(s.put(), move, s.put())).containsExactly("was live", "was absent");
   }
 
-  @Test
-  void aPutThatAnotherRoutingOvertakesIsNotAcknowledged() {
+  @ParameterizedTest(name = "during an upgrade: {0}")
+  @ValueSource(booleans = {false, true})
+  void aPutThatAnotherRoutingOvertakesIsNotAcknowledged(boolean upgrading) {
+    s = Script.withRoutings(upgrading);
     Write quick = s.put().withRouting("b");
 
     assertThat(overtake(s.put().withRouting("a"), quick)).containsExactly("unknown", "was absent");
@@ -101,7 +104,8 @@ class OverlappingWritesTest {
   }
 
   @Test
-  void nobodyOvertakesOneThatWouldReplaceItByItsNumber() {
+  void duringAnUpgradeNobodyOvertakesOneThatWouldReplaceItByItsNumber() {
+    s = Script.withRoutings(/* upgrading= */ true);
     Write slow = s.put(5).withRouting("a");
 
     assertThat(overtake(slow, s.put().withRouting("b")))
@@ -109,21 +113,27 @@ class OverlappingWritesTest {
     assertThat(s.get().body()).isEqualTo(slow.body());
   }
 
-  @Test
-  void ofWritesThatBeginTogetherOneChangesWhatExists() {
+  @ParameterizedTest(name = "routed: {0}, during an upgrade: {1}")
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void ofWritesThatBeginTogetherOneChangesWhatExists(boolean routed, boolean upgrading) {
+    s = routed ? Script.withRoutings(upgrading) : s;
     for (int round = 0; round < 50; round++) {
       assertThat(together(s.put(), s.put(), s.put(), s.put()))
           .containsExactlyInAnyOrder("was absent", "was live", "was live", "was live");
       assertThat(together(s.delete(), s.delete(), s.delete()))
           .containsExactlyInAnyOrder("was live", "was absent", "was absent");
-      assertThat(together(s.put().withRouting("a"), s.put().withRouting("b")))
-          .containsExactlyInAnyOrder("was absent", "VERSION_CONFLICT");
-      s.acknowledge(s.delete());
+      if (routed) {
+        assertThat(together(s.put().withRouting("a"), s.put().withRouting("b")))
+            .containsExactlyInAnyOrder("was absent", "VERSION_CONFLICT");
+        s.acknowledge(s.delete());
+      }
     }
   }
 
-  @Test
-  void aStrandedPutWithAVersionLeavesAnotherRoutingsDocument() {
+  @ParameterizedTest(name = "during an upgrade: {0}")
+  @ValueSource(booleans = {false, true})
+  void aStrandedPutWithAVersionLeavesAnotherRoutingsDocument(boolean upgrading) {
+    s = Script.withRoutings(upgrading);
     s.fabric.drop(any(Request.ReadVersions.class).and(sentBy(X)).and(to(C)));
     s.strandOn(Script.B, s.put(2).withRouting("a"));
     s.fabric.isolate(Script.B);
@@ -137,8 +147,10 @@ class OverlappingWritesTest {
     assertThat(Arrays.equals(s.get().body(), other.body())).isEqualTo(created);
   }
 
-  @Test
-  void aRoutedPutNeedsOnlyTwoReplicasOnceARestartedOneHasHeardFromBoth() {
+  @ParameterizedTest(name = "during an upgrade: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRoutedPutNeedsOnlyTwoReplicasOnceARestartedOneHasHeardFromBoth(boolean upgrading) {
+    s = Script.withRoutings(upgrading);
     s.restart(A);
     s.healAndRecover();
     s.crash(Script.B);
@@ -234,7 +246,7 @@ class OverlappingWritesTest {
     return Stream.of(s.world.await(slow), quick).map(OverlappingWritesTest::gist).toList();
   }
 
-  private static String gist(Outcome outcome) {
+  static String gist(Outcome outcome) {
     return switch (outcome) {
       case Outcome.Written written -> written.wasLive() ? "was live" : "was absent";
       case Outcome.Refused refused -> refused.reason().name();

@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
@@ -31,14 +33,16 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
 import quillstone.simulation.oracle.Filing;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** Writes of one id that overtake each other, also while only two replicas can say who did. */
 class OvertakenWritesTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 300);
 
-  private final Script s = new Script();
+  private Script s = new Script();
   private final Random random = new Random(Long.getLong("seed", 1));
+  private @Nullable String routing;
   private int serial;
 
   @ParameterizedTest
@@ -61,16 +65,33 @@ class OvertakenWritesTest {
     }
   }
 
-  /** The oracle judges these. A write that a third has read before it was overtaken gets 500. */
+  /** The oracle judges these. A write that a third has read before it was overtaken is in doubt. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void amongReadersFewAreLeftInDoubt(boolean paused) {
     slowDown(paused);
     long inDoubt = 0;
     for (int round = 0; round < ROUNDS; round++) {
-      inDoubt += race("ppdgdgg", round).stream().filter(Outcome.Unknown.class::isInstance).count();
+      List<Outcome> answers = race("ppdgdgg", round);
+      assertThat(answers).doesNotHaveAnyElementsOfTypes(Outcome.Unknown.class);
+      inDoubt +=
+          answers.stream()
+              .filter(it -> it instanceof Outcome.Written done && done.inDoubt())
+              .count();
     }
     assertThat(inDoubt).isLessThan(ROUNDS / 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesOfOneRoutingAreAllAcknowledged(boolean paused) {
+    s = Script.withRoutings(/* upgrading= */ false);
+    routing = "a";
+    slowDown(paused);
+    for (int round = 0; round < ROUNDS / 3; round++) {
+      assertThat(race("ppdgdgg", round))
+          .hasOnlyElementsOfTypes(Outcome.Written.class, Outcome.Found.class);
+    }
   }
 
   @Test
@@ -90,6 +111,40 @@ class OvertakenWritesTest {
     assertThat(List.of(s.world.await(put), s.world.await(delete)))
         .allMatch(each -> each instanceof Outcome.Written written && !written.wasLive());
     assertThat(s.get().head().live()).isTrue();
+  }
+
+  @Test
+  void aReaderWaitsForTheRivalOfAnOvertakenPut() {
+    readBetweenAPutAndItsRival(/* rivalsDelayNanos= */ 20 * MILLIS);
+  }
+
+  @Test
+  @KnownBug("an-overtaken-put-says-updated-though-its-text-is-not-the-one-that-stands")
+  void evenIfTheRivalIsHeldUpToo() {
+    readBetweenAPutAndItsRival(/* rivalsDelayNanos= */ 500 * MILLIS);
+  }
+
+  private void readBetweenAPutAndItsRival(long rivalsDelayNanos) {
+    s.world.runFor(10 * SECONDS);
+    Write one = s.put();
+    Write two = s.put();
+    Fabric.Rule first = s.fabric.hold(carrying(one).and(sentBy(X)));
+    Fabric.Rule second = s.fabric.hold(carrying(two));
+    var overtaken = begin(X, one);
+    s.await(() -> first.count() > 0);
+    var rival = begin(Y, two);
+    s.await(() -> second.count() > 0);
+
+    first.lift();
+    s.world.runFor(10 * MILLIS);
+    var read = s.client(Y).get(List.of(ID), 30 * SECONDS);
+    s.world.runFor(rivalsDelayNanos);
+    second.lift();
+
+    s.world.await(read);
+    s.world.await(rival);
+    boolean updated = ((Outcome.Written) s.world.await(overtaken)).wasLive();
+    assertThat(s.get().body()).isEqualTo((updated ? one : two).body());
   }
 
   /** Only C has the put, and the others do not know that a reader has found it there. */
@@ -305,9 +360,10 @@ class OvertakenWritesTest {
   /**
    * The second put follows its first, which only C has, and so changes nothing that it knows of.
    */
-  @ParameterizedTest(name = "in a view of {0} s")
-  @ValueSource(ints = {1, 10})
-  void aPutIsNotAcknowledgedOnceOneOfAnotherRoutingHasOvertakenIt(int seconds) {
+  @ParameterizedTest(name = "in a view of {0} s, during an upgrade: {1}")
+  @CsvSource({"1, false", "10, false", "1, true", "10, true"})
+  void aPutIsNotAcknowledgedOnceOneOfAnotherRoutingHasOvertakenIt(int seconds, boolean upgrading) {
+    s = Script.withRoutings(upgrading);
     s.acknowledge(new Write(Action.PUT, "other", 0, Filing.source(++serial, 1)));
     s.world.runFor(seconds * SECONDS);
     s.fabric.drop(any(Request.Fetch.class));
@@ -344,8 +400,12 @@ class OvertakenWritesTest {
       answers.add(
           switch (kind) {
             case 'p' ->
-                begin(coordinator, new Write(Action.PUT, id, 0, Filing.source(++serial, 1)));
-            case 'd' -> begin(coordinator, new Write(Action.DELETE, id, 0, new byte[0]));
+                begin(
+                    coordinator,
+                    new Write(Action.PUT, id, 0, Filing.source(++serial, 1)).withRouting(routing));
+            case 'd' ->
+                begin(
+                    coordinator, new Write(Action.DELETE, id, 0, new byte[0]).withRouting(routing));
             default ->
                 s.client(coordinator).get(List.of(id), 30 * SECONDS).thenApply(List::getFirst);
           });

@@ -15,6 +15,7 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.wire.Request.Heartbeat;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
@@ -81,6 +82,23 @@ final class Script {
     cluster = new SimCluster(world, shape);
     prepare.accept(cluster);
     healAndRecover();
+  }
+
+  /** One whose writes may name routings. While A is of release 0.6, claims guard those. */
+  static Script withRoutings(boolean upgrading) {
+    if (upgrading) {
+      return new Script(Shape.withDefaults(5, 1).upgradingFrom(FeatureVersion.ROUTING));
+    }
+    var script = new Script();
+    script.route();
+    return script;
+  }
+
+  /** Sends a first write with a routing, and returns once every node knows of it. */
+  void route() {
+    Write first = new Write(Action.DELETE, "first", 0, new byte[0]).withRouting("any");
+    assertThat(world.await(begin(Y, first))).matches(Outcome::isIndexChanged);
+    world.runFor(100 * MILLIS);
   }
 
   Write put() {

@@ -178,7 +178,7 @@ final class SlowPuts implements Route.Handler {
     boolean harmless =
         needsNoAge(head)
             // A noop keeps the numbers that the client has read, and leaves a ballot.
-            || (write.condition() instanceof Condition.Unchanged && !head.version().hasBallot())
+            || (write.condition() instanceof Condition.Unchanged && head.version().isPlain())
             || (begunNanos != null && begunNanos - startNanos < 0)
             || (head.live() && read.lead.compareTo(HEAD_HELD_UP) > 0);
     WriteTerms terms =

@@ -139,8 +139,7 @@ record Update(
   }
 
   private Write put(Change read, byte[] source, @Nullable Condition demanded) {
-    return new Write(Action.PUT, id, 0, source)
-        .withRouting(routing == null ? read.routing() : routing)
-        .onCondition(demanded);
+    Write put = new Write(Action.PUT, id, 0, source).onCondition(demanded);
+    return routing == null ? put.withRoutingOf(read) : put.withRouting(routing);
   }
 }

@@ -76,6 +76,7 @@ final class CatalogCheck {
       case Rename rename -> objectionTo(rename);
       case Join join -> objectionTo(join.ids());
       case Shut shut -> objectionTo(shut.ids());
+      case CollectionCommand.Route route -> objectionTo(List.of(route.id()));
       case Settle _ -> null;
       case CollectionCommand.OnOffsite on -> OffsiteDraft.objectionTo(on.command(), before);
       case Template template -> objectionTo(template);

@@ -142,6 +142,8 @@ final class CatalogTransition implements OffsiteDraft.Views {
           case Settle settle -> settle(settle);
           case Remap remap -> remap(List.of(remap));
           case RemapAll all -> remap(all.remaps());
+          case CollectionCommand.Route(int id) ->
+              entry(id).routed() ? ShardSet.EMPTY : renew(List.of(entry(id).asRouted()));
           case Track track -> track(track);
           case Template template -> keep(template);
           case Shut(List<Integer> ids, boolean shut) ->

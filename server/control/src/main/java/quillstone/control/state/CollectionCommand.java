@@ -137,6 +137,12 @@ public sealed interface CollectionCommand {
   record Shut(List<Integer> ids, boolean shut) implements CollectionCommand {}
 
   /**
+   * Makes a collection routed for good, in a new view. It is safe if it is applied late or twice.
+   */
+  @Tag(60)
+  record Route(int id) implements CollectionCommand {}
+
+  /**
    * Keeps an index template, or removes it if the JSON is empty. Only coordinators read it.
    *
    * @param seen the digest that the templates must still have, or 0 for any

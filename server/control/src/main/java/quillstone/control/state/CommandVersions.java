@@ -68,6 +68,7 @@ public final class CommandVersions {
           on.command() instanceof OffsiteCommand.Supplied
               ? FeatureVersion.COVERAGE
               : FeatureVersion.OFFSITE;
+      case CollectionCommand.Route _ -> FeatureVersion.ROUTED_ORDER;
       case CollectionCommand.RemapAll _ -> FeatureVersion.JOINT_REMAPS;
     };
   }

@@ -78,6 +78,11 @@ public final class FeatureVersion {
   /** From here on the record of copies says whether a reindex made up external versions. */
   public static final int PLAIN_COPIES = 9;
 
+  /**
+   * From here on a routed collection orders by ballot, and a put with no routing answers to none.
+   */
+  public static final int ROUTED_ORDER = 9;
+
   private FeatureVersion() {}
 
   /**

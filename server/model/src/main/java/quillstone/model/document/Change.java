@@ -39,6 +39,11 @@ public record Change(Key key, Version version, byte[] body) {
     return Arrays.equals(body, other.body) && Objects.equals(routing(), other.routing());
   }
 
+  /** About what its id, routing and body take in memory. */
+  public long textBytes() {
+    return (long) body.length + key.id().length() + version.routingBytes();
+  }
+
   public Change shifted(int by) {
     return new Change(key.shifted(by), version, body);
   }

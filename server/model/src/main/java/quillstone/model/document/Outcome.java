@@ -14,12 +14,19 @@ public sealed interface Outcome {
    * @param overwritten whether another write has replaced it already. If that is the next of its
    *     call, it has lent it its version
    * @param offsite of a takedown, whether its lineage's standbys all have it. Null with none
+   * @param inDoubt whether it was overtaken and cannot tell what it replaced. It then says that it
+   *     neither created nor deleted a document
    */
   record Written(
-      Head head, boolean wasLive, byte[] receipt, boolean overwritten, @Nullable Boolean offsite)
+      Head head,
+      boolean wasLive,
+      byte[] receipt,
+      boolean overwritten,
+      @Nullable Boolean offsite,
+      boolean inDoubt)
       implements Outcome {
     public Written(Head head, boolean wasLive, byte[] receipt, boolean overwritten) {
-      this(head, wasLive, receipt, overwritten, null);
+      this(head, wasLive, receipt, overwritten, null, false);
     }
 
     public Written(Head head, boolean wasLive, byte[] receipt) {
@@ -28,11 +35,11 @@ public sealed interface Outcome {
 
     /** For a takedown that has found a document after all. */
     public Written asLive() {
-      return new Written(head, true, receipt, false, offsite);
+      return new Written(head, true, receipt, false, offsite, inDoubt);
     }
 
     public Written withOffsite(boolean inAll) {
-      return new Written(head, wasLive, receipt, overwritten, inAll);
+      return new Written(head, wasLive, receipt, overwritten, inAll, inDoubt);
     }
   }
 

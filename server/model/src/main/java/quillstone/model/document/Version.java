@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
 
 /**
- * Orders the changes of one id, by its components in turn. A takedown is above everything else.
+ * Orders the changes of one id. A takedown is above everything else. Then come the epoch, whether
+ * it is {@linkplain #isByBallot by ballot}, the {@linkplain #rank rank}, the stamp and the origin.
  *
  * @param epoch 0, or a view at which its shard went on without some copies, so that it is above
  *     whatever those hold. It has meaning in that shard alone, and a copy into another must drop it
@@ -20,7 +21,12 @@ import quillstone.model.wire.Added;
  * @param fields how many fields had been added to the mapping that the write was validated against.
  *     Every replica indexes it by that mapping. It is no part of the order, or of a version's
  *     identity
- * @param routing that of a put or delete which named one. Nor is this part of either
+ * @param routing that of a put or delete which named one. Nor is this part of either, or what
+ *     follows
+ * @param born null unless it is {@linkplain #isByBallot by ballot}. It then has the view and the
+ *     clock of the ballot that last created the id's document, or zeros if none has
+ * @param unrouted whether it is a put that is known to have named no routing. Releases up to 0.5
+ *     dropped routings, and 0.6 did not tell its puts from theirs
  */
 public record Version(
     boolean takenDown,
@@ -29,10 +35,14 @@ public record Version(
     Stamp stamp,
     @Added(2) @Nullable Stamp origin,
     @Added(3) int fields,
-    @Added(4) @Nullable String routing)
+    @Added(4) @Nullable String routing,
+    @Added(5) @Nullable Stamp born,
+    @Added(6) boolean unrouted)
     implements Comparable<Version> {
   /** The version of an id that was never written. */
   public static final Version NONE = new Version(false, 0, new Stamp(0, 0, 0));
+
+  private static final int STRING_BYTES = 40;
 
   /** JavaScript holds no more bits of an integer. */
   private static final long SEQ_NO_MASK = (1L << 53) - 1;
@@ -40,7 +50,19 @@ public record Version(
   private static final Comparator<@Nullable Stamp> ORIGINS =
       Comparator.nullsFirst(Stamp::compareTo);
 
-  /** One with no routing. */
+  /** One that ranks by its number, and answers to any routing if it has none. */
+  public Version(
+      boolean takenDown,
+      long epoch,
+      long external,
+      Stamp stamp,
+      @Nullable Stamp origin,
+      int fields,
+      @Nullable String routing) {
+    this(takenDown, epoch, external, stamp, origin, fields, routing, null, false);
+  }
+
+  /** The same, with no routing. */
   public Version(
       boolean takenDown,
       long epoch,
@@ -64,8 +86,11 @@ public record Version(
     if (epoch != other.epoch) {
       return Long.compare(epoch, other.epoch);
     }
-    if (external != other.external) {
-      return Long.compare(external, other.external);
+    if (isByBallot() != other.isByBallot()) {
+      return Boolean.compare(isByBallot(), other.isByBallot());
+    }
+    if (rank() != other.rank()) {
+      return Long.compare(rank(), other.rank());
     }
     int byStamp = stamp.compareTo(other.stamp);
     return byStamp != 0 ? byStamp : ORIGINS.compare(origin, other.origin);
@@ -78,12 +103,36 @@ public record Version(
 
   @Override
   public int hashCode() {
-    return Objects.hash(external, stamp, origin);
+    return Objects.hash(rank(), stamp, origin);
   }
 
-  /** Whether a request with that routing is about this version. None, on either side, fits all. */
+  /**
+   * Whether it was stored in a routed collection. Its number then gives it no rank, so a write that
+   * was given up on stays below every later one, whose routing it was never checked against.
+   */
+  public boolean isByBallot() {
+    return born != null;
+  }
+
+  /** What puts it above other versions whatever their stamps. Ballots compete within one rank. */
+  public long rank() {
+    return isByBallot() ? 0 : external;
+  }
+
+  /** Whether a request with that routing is about this version. One with none always is. */
   public boolean answersTo(@Nullable String named) {
-    return named == null || routing == null || routing.equals(named);
+    return answersTo(named, routing, unrouted);
+  }
+
+  /** The same for a document of which only its {@code routing} and {@code unrouted} are known. */
+  public static boolean answersTo(
+      @Nullable String named, @Nullable String routing, boolean unrouted) {
+    return named == null || (routing == null ? !unrouted : routing.equals(named));
+  }
+
+  /** The most that its routing takes in memory. */
+  public int routingBytes() {
+    return routing == null ? 0 : STRING_BYTES + 2 * routing.length();
   }
 
   /** Whether a restore wrote it, as a backup's put or deletion record. */
@@ -119,9 +168,16 @@ public record Version(
     return WriteIds.begunBy(writeId(), viewBeforeReaders());
   }
 
-  /** Whether it is an {@linkplain Write#isExclusive exclusive} write, or one stored again. */
+  /**
+   * Whether it is {@linkplain Write#isExclusive exclusive}, stored again or {@link #isByBallot}.
+   */
   public boolean hasBallot() {
     return origin != null;
+  }
+
+  /** Whether it is known to be a write that built on no other, and was not stored again since. */
+  public boolean isPlain() {
+    return origin == null || (isByBallot() && origin.compareRounds(stamp) == 0);
   }
 
   /** Whether it would be wrong for an exclusive write that has not seen it to replace it. */
@@ -214,6 +270,17 @@ public record Version(
     return under(ballot, writeId() ^ (addedViews << 1 | (flippedBits() & 1)));
   }
 
+  /** The same, {@linkplain #isByBallot by ballot}, in the life that began under that stamp. */
+  public Version bornAt(Stamp creation) {
+    var since = new Stamp(creation.view(), creation.clock(), 0);
+    return new Version(takenDown, epoch, external, stamp, origin, fields, routing, since, unrouted);
+  }
+
+  /** Its {@link #born}, or zeros. */
+  public Stamp birth() {
+    return born == null ? NONE.stamp : born;
+  }
+
   private Version under(Stamp ballot, long unique) {
     Stamp plain = plainStamp();
     return new Version(
@@ -223,7 +290,9 @@ public record Version(
         Stamp.of(ballot.view(), ballot.clock(), unique),
         new Stamp(plain.view(), plain.clock(), writeId()),
         fields,
-        routing);
+        routing,
+        born,
+        unrouted);
   }
 
   private long viewBeforeReaders() {

@@ -17,6 +17,8 @@ import quillstone.model.wire.Added;
  *     version. A takedown's is checked against the version that it reads, and it outranks a write
  *     that overlaps it
  * @param routing what a put stores, and what the document that it or a delete replaces must have
+ * @param anyRouting whether a put with no routing stores a document that answers to any, as one
+ *     that carries on an earlier release's document must
  */
 public record Write(
     Action action,
@@ -26,7 +28,8 @@ public record Write(
     boolean restored,
     @Added(1) int fields,
     @Added(2) @Nullable Condition condition,
-    @Added(3) @Nullable String routing) {
+    @Added(3) @Nullable String routing,
+    @Added(4) boolean anyRouting) {
   public Write {
     if (restored && action == Action.TAKEDOWN) {
       throw new IllegalArgumentException("a takedown yields to nothing");
@@ -41,13 +44,13 @@ public record Write(
   }
 
   public Write(Action action, String id, long externalVersion, byte[] body) {
-    this(action, id, externalVersion, body, false, 0, null, null);
+    this(action, id, externalVersion, body, false, 0, null, null, false);
   }
 
   /** The write that puts the same document, or its absence, into another shard. */
   public static Write copying(Change original, long externalVersion) {
     return new Write(original.action(), original.key().id(), externalVersion, original.body())
-        .withRouting(original.routing());
+        .withRoutingOf(original);
   }
 
   /**
@@ -114,10 +117,14 @@ public record Write(
             Outcome.Reason.VERSION_CONFLICT, "[" + id + "]: version conflict, " + why);
   }
 
-  /** A put replaces the routing, so even one without any must match. A copier has compared. */
+  /**
+   * A put replaces the routing, so even one without any must match. A copier has compared, and a
+   * backup's copy goes by its number.
+   */
   private boolean isForAnother(Version read) {
     return action != Action.TAKEDOWN
         && !(condition instanceof Condition.Copies)
+        && !restored
         && (!read.answersTo(routing)
             || (action == Action.PUT && routing == null && read.routing() != null));
   }
@@ -154,21 +161,47 @@ public record Write(
   }
 
   public Write asRestored() {
-    return new Write(action, id, externalVersion, body, true, fields, condition, routing);
+    return new Write(
+        action, id, externalVersion, body, true, fields, condition, routing, anyRouting);
   }
 
   /** This write, as validated against a mapping of so many fields. */
   public Write withFields(int count) {
-    return new Write(action, id, externalVersion, body, restored, count, condition, routing);
+    return new Write(
+        action, id, externalVersion, body, restored, count, condition, routing, anyRouting);
   }
 
   public Write onCondition(@Nullable Condition demanded) {
-    return new Write(action, id, externalVersion, body, restored, fields, demanded, routing);
+    return new Write(
+        action, id, externalVersion, body, restored, fields, demanded, routing, anyRouting);
   }
 
   public Write withRouting(@Nullable String named) {
     return Objects.equals(named, routing)
         ? this
-        : new Write(action, id, externalVersion, body, restored, fields, condition, named);
+        : new Write(action, id, externalVersion, body, restored, fields, condition, named, false);
+  }
+
+  /** This write, for the requests that that document is for. */
+  public Write withRoutingOf(Change document) {
+    return withRouting(document.routing())
+        .forAnyRouting(document.action() == Action.PUT && !document.version().unrouted());
+  }
+
+  /** It changes only a put with no routing. */
+  public Write forAnyRouting(boolean any) {
+    return action != Action.PUT || routing != null || any == anyRouting
+        ? this
+        : new Write(action, id, externalVersion, body, restored, fields, condition, null, any);
+  }
+
+  /** Whether it stores a document that answers to no routing. */
+  public boolean isUnrouted() {
+    return action == Action.PUT && routing == null && !anyRouting;
+  }
+
+  /** Whether it must not be made before its collection is routed. A backup's copy yields to all. */
+  public boolean needsRoutedOrder() {
+    return routing != null && action != Action.TAKEDOWN && !restored;
   }
 }

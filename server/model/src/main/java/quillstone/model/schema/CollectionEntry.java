@@ -17,6 +17,8 @@ import quillstone.model.wire.Tag;
  * @param aliases in order of name
  * @param origin null unless it is a copy
  * @param shut whether {@code _close} keeps out all requests on its documents but takedowns
+ * @param routed whether a write has named a routing. From then on its versions are {@linkplain
+ *     quillstone.model.document.Version#isByBallot by ballot}
  */
 public record CollectionEntry(
     CollectionSpec spec,
@@ -26,7 +28,8 @@ public record CollectionEntry(
     long createdMillis,
     Map<String, Alias> aliases,
     @Added(1) @Nullable CopyOrigin origin,
-    @Added(2) boolean shut) {
+    @Added(2) boolean shut,
+    @Added(9) boolean routed) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -44,7 +47,7 @@ public record CollectionEntry(
 
   public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
     return new CollectionEntry(
-        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false);
+        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false);
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -87,21 +90,28 @@ public record CollectionEntry(
   }
 
   public CollectionEntry in(Phase next) {
-    return new CollectionEntry(spec, next, lineage, revision, createdMillis, aliases, origin, shut);
+    return new CollectionEntry(
+        spec, next, lineage, revision, createdMillis, aliases, origin, shut, routed);
   }
 
   public CollectionEntry with(Mapping mapping) {
     return new CollectionEntry(
-        spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin, shut);
+        spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin, shut, routed);
   }
 
   public CollectionEntry withShut(boolean now) {
-    return new CollectionEntry(spec, phase, lineage, revision, createdMillis, aliases, origin, now);
+    return new CollectionEntry(
+        spec, phase, lineage, revision, createdMillis, aliases, origin, now, routed);
+  }
+
+  public CollectionEntry asRouted() {
+    return new CollectionEntry(
+        spec, phase, lineage, revision, createdMillis, aliases, origin, shut, true);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
     return new CollectionEntry(
-        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut);
+        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut, routed);
   }
 
   public CollectionEntry with(Map<String, Alias> others) {
@@ -113,10 +123,12 @@ public record CollectionEntry(
         createdMillis,
         Collections.unmodifiableMap(new TreeMap<>(others)),
         origin,
-        shut);
+        shut,
+        routed);
   }
 
   public CollectionEntry with(CopyOrigin other) {
-    return new CollectionEntry(spec, phase, lineage, revision, createdMillis, aliases, other, shut);
+    return new CollectionEntry(
+        spec, phase, lineage, revision, createdMillis, aliases, other, shut, routed);
   }
 }

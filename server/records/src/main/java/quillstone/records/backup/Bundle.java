@@ -36,7 +36,8 @@ public record Bundle(List<Write> writes, boolean last) {
       long externalVersion,
       byte[] body,
       @Added(1) int fields,
-      @Added(2) @Nullable String routing) {
+      @Added(2) @Nullable String routing,
+      @Added(3) boolean unrouted) {
     static Entry of(Write write) {
       return new Entry(
           write.action(),
@@ -44,11 +45,15 @@ public record Bundle(List<Write> writes, boolean last) {
           write.externalVersion(),
           write.body(),
           write.fields(),
-          write.routing());
+          write.routing(),
+          write.isUnrouted());
     }
 
     Write toWrite() {
-      return new Write(action, id, externalVersion, body).withFields(fields).withRouting(routing);
+      return new Write(action, id, externalVersion, body)
+          .withFields(fields)
+          .withRouting(routing)
+          .forAnyRouting(!unrouted);
     }
   }
 

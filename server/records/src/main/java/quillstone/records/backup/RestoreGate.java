@@ -21,6 +21,9 @@ import quillstone.model.document.WriteTerms;
  * <p>It refuses puts with a version too, until the restore has written its takedowns. The cluster
  * would otherwise serve an id that it does not yet know to be taken down.
  *
+ * <p>A write with a routing waits for the end too. It would make the collection routed, and would
+ * then outrank a backup's copy of a higher version.
+ *
  * <p>A collection is restoring from its creation and never again, so no such write is under way
  * when a restore starts, and a coordinator's old news can only keep the gate shut.
  */
@@ -29,7 +32,7 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
   private static final Outcome REFUSED =
       new Outcome.Refused(
           Outcome.Reason.RESTORING,
-          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one once that has ended");
+          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one, or with a routing, once that has ended");
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
@@ -57,6 +60,8 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
   private static boolean admits(Restoration state, Write write) {
     return !state.running()
         || write.restored()
-        || (!write.isUnversioned() && (write.action() != Action.PUT || !state.mayLackTakedowns()));
+        || (!write.isUnversioned()
+            && !write.needsRoutedOrder()
+            && (write.action() != Action.PUT || !state.mayLackTakedowns()));
   }
 }

@@ -123,7 +123,7 @@ final class MatchChanger {
           if ((held.action() == Action.PUT && matching.contains(id))
               || (held.action() == Action.TAKEDOWN && action == Action.TAKEDOWN)) {
             try {
-              Write routed = write.apply(id, held.body()).withRouting(held.routing());
+              Write routed = write.apply(id, held.body()).withRoutingOf(held);
               Write checked = index.puts().get().check(routed);
               writes.add(
                   looks.getOrDefault(id, 0) < MatchReader.MAX_LOOKS

@@ -80,6 +80,18 @@ class RestoreGateTest {
   }
 
   @Test
+  void aWriteWithARoutingIsRefusedUntilTheEnd() {
+    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE), 0);
+    Write put = WRITES.get(1).withRouting("b");
+
+    gate.write(List.of(put, new Write(Action.DELETE, "e", 2, new byte[0]).withRouting("b")), 1_000)
+        .join();
+    assertThat(passed).isEmpty();
+    gate.write(List.of(put.asRestored()), 1_000).join();
+    assertThat(passed).containsExactly("versioned");
+  }
+
+  @Test
   void theRestoresOwnPutsPassFromTheStart() {
     var gate = new RestoreGate(new Echo(), new Told(state(true, null), SILENCE), 0);
 

@@ -74,6 +74,7 @@ final class Claimant {
   private long claimedNanos;
   private boolean renewed;
   private boolean changes;
+  private boolean mayComeLast;
 
   /** How many of its versions have been stored, not counting those that were void. */
   private int versions;
@@ -180,12 +181,13 @@ final class Claimant {
     versions++;
     witnesses.clear();
     changes = !leaves.equals(Occupant.of(read));
+    mayComeLast = operation.outranksLater(read);
     credit = heedsRivals(read) ? Credit.UNCONFIRMED : Credit.EARNED;
   }
 
   /**
    * Any other write counts as made just before one that overtakes it. A routed put cannot, since it
-   * would have kept out a put of another routing.
+   * would have kept out a put of another routing. It claims only during an upgrade from 0.6.
    */
   private boolean heedsRivals(Head read) {
     return operation.outranksLater(read)
@@ -237,6 +239,7 @@ final class Claimant {
       denials += witnesses.contains(node) || !namesRival(overtaken.get(node)) ? 1 : 0;
     }
     List<Overtaken> reports = List.copyOf(overtaken.values());
+    mayComeLast &= reports.stream().noneMatch(Overtaken::covered);
     if (present >= MAJORITY || (witnesses.size() >= MAJORITY && denials >= MAJORITY)) {
       credit = settled ? Credit.EARNED : Credit.UNCONFIRMED;
     } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
@@ -258,22 +261,36 @@ final class Claimant {
 
   /** Notes that it has been replaced, by writes that may not have read it. */
   void replacedBy(Head later) {
+    mayComeLast = false;
     if (changes && credit == Credit.UNCONFIRMED && !later.version().takenDown()) {
       credit = leaves.equals(Occupant.of(later)) ? Credit.TAKEN : Credit.UNKNOWN;
     }
   }
 
-  /** Whether the write, which is stored, has no answer that is sure to be true. */
+  /** Whether it cannot tell what it replaced. */
   boolean isInDoubt() {
+    return credit == Credit.UNKNOWN;
+  }
+
+  /**
+   * Whether the write, which is stored, may be acknowledged. In doubt it says that it changed
+   * nothing, as one may that came before its rivals. That is no answer for one which demands an
+   * occupant, or which its rank may have left on top of them.
+   */
+  boolean hasAnswer() {
     boolean demandsOccupant =
         write.condition() instanceof Condition.Absent
             || write.condition() instanceof Condition.Unchanged;
-    return credit == Credit.UNKNOWN || (credit == Credit.TAKEN && demandsOccupant);
+    return switch (credit) {
+      case EARNED, UNCONFIRMED -> true;
+      case TAKEN -> !demandsOccupant;
+      case UNKNOWN -> !demandsOccupant && leaves.routing() == null && !mayComeLast;
+    };
   }
 
   /** Whether its answer is to say that it replaced a document. */
   boolean wasLive(boolean readLive) {
-    return credit == Credit.TAKEN ? leaves.live() : readLive;
+    return (credit == Credit.TAKEN || credit == Credit.UNKNOWN) ? leaves.live() : readLive;
   }
 
   private static boolean isRivalSent(List<Overtaken> reports) {

@@ -146,11 +146,7 @@ public final class Coordinator {
     var deadline = new Deadline(loop, terms.timeoutNanos(), terms.patient());
     boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
     Allowance allowance = allowance(anyPut ? Intent.PUT : Intent.REMOVE);
-    // An earlier release would store the document without its routing.
-    List<Write> storable =
-        controllers.state().featureVersion() >= FeatureVersion.ROUTING
-            ? writes
-            : writes.stream().map(write -> write.withRouting(null)).toList();
+    List<Write> storable = storableAt(controllers.state().featureVersion(), writes);
     var documentCall =
         DocumentCall.toWrite(storable, collection, allowance, deadline, terms.requester());
     if (documentCall.requestBytes() > largeCallBytes) {
@@ -159,6 +155,17 @@ public final class Coordinator {
     return terms.timeoutNanos() < LEAST_PATIENT_NANOS
         ? admitSmall(documentCall)
         : admit(documentCall, patientCalls, Quorums::readVersions);
+  }
+
+  /** A node of an earlier release would drop a routing, or the sign that there is none. */
+  private static List<Write> storableAt(int featureVersion, List<Write> writes) {
+    if (featureVersion >= FeatureVersion.ROUTED_ORDER) {
+      return writes;
+    }
+    return writes.stream()
+        .map(write -> featureVersion >= FeatureVersion.ROUTING ? write : write.withRouting(null))
+        .map(write -> write.forAnyRouting(true))
+        .toList();
   }
 
   private CompletableFuture<List<Outcome>> read(

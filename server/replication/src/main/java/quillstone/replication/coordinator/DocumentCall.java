@@ -90,7 +90,8 @@ final class DocumentCall {
     var lastOfId = new HashMap<String, Operation>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
-      documentCall.requestBytes += write.body().length;
+      documentCall.requestBytes +=
+          write.body().length + (write.routing() == null ? 0 : write.routing().length());
       Operation last = lastOfId.get(write.id());
       if (last != null && last.absorb(i, write)) {
         continue;

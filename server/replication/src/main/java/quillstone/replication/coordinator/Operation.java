@@ -67,6 +67,13 @@ final class Operation {
   /** Its epoch if writes with a version have an earlier one, as after an override, and else 0. */
   private long leadingEpoch;
 
+  /**
+   * The first delete of a run of puts and deletes with no routing. Only a put before it can be
+   * refused for a document's routing.
+   */
+  private @Nullable Item firstDelete;
+
+  private boolean routed;
   private boolean hasPut;
   private boolean exposed;
   private boolean done;
@@ -75,6 +82,7 @@ final class Operation {
     this.documentCall = documentCall;
     this.key = key;
     this.last = new Item(index, write, null);
+    this.routed = documentCall.collection().routed();
   }
 
   /**
@@ -91,6 +99,9 @@ final class Operation {
             && (hasPut || write.action() != Action.PUT);
     if (both) {
       last = new Item(index, write, last);
+      if (firstDelete == null && hasPut && !isPut(last) && write.routing() == null) {
+        firstDelete = last;
+      }
     }
     return both;
   }
@@ -173,9 +184,36 @@ final class Operation {
     return awaitedBody;
   }
 
-  /** Whether it is an exclusive write, or any other operation that may have met a rival. */
+  /**
+   * Whether it is a write that needs a ballot, or any other operation that may have met a rival.
+   */
   boolean hasProposer() {
-    return proposer != null || (last.write != null && last.write.isExclusive());
+    return proposer != null || (last.write != null && (last.write.isExclusive() || isByBallot()));
+  }
+
+  /** Whether what it stores is {@linkplain Version#isByBallot by ballot}. */
+  boolean isByBallot() {
+    Write write = last.write;
+    return routed && (write == null || (write.action() != Action.TAKEDOWN && !write.restored()));
+  }
+
+  /**
+   * Notes that its collection has become routed. What it has sent may still be confirmed, and any
+   * further version is by ballot.
+   */
+  void goByBallot() {
+    stamped = exposed ? stamped : null;
+    routed = true;
+  }
+
+  /** Gives up its claim on existence. One that was only after a better answer ends here. */
+  void endClaiming() {
+    if (lastResort != null) {
+      lastResort.run();
+    } else if (claimant != null) {
+      claimant.release();
+      claimant = null;
+    }
   }
 
   boolean needsProposerFor(Reading reading) {
@@ -189,11 +227,15 @@ final class Operation {
     return proposer;
   }
 
-  /** Has it claim existence from now on, unless it is a read, a takedown, a check or restored. */
+  /**
+   * Has it claim existence from now on, unless it is a read, a takedown, a check, restored or by
+   * ballot.
+   */
   void beginClaiming(Quorums quorums, Group group) {
     Write write = last.write;
     leadingEpoch = write != null && epochIn(group) > group.versionedEpoch() ? epochIn(group) : 0;
     if (claimant == null
+        && !routed
         && write != null
         && write.action() != Action.TAKEDOWN
         && !write.restored()
@@ -295,7 +337,7 @@ final class Operation {
     // epoch. Were that version then to vanish, this write, though given up on, could override a
     // later one that never saw it.
     return write.isUnversioned()
-        ? read.external() != 0
+        ? read.external() != 0 && !routed
         : write.action() != Action.TAKEDOWN && read.epoch() > epochIn(group);
   }
 
@@ -323,10 +365,10 @@ final class Operation {
     // Only external versions can show that a backup's copy is the later one.
     if (write.restored()
         && !read.equals(Version.NONE)
-        && (read.external() == 0 || write.externalVersion() == 0)) {
+        && (read.rank() == 0 || write.externalVersion() == 0)) {
       return new Refused(Reason.VERSION_CONFLICT, "[" + key.id() + "] has been written already");
     }
-    return write.conflictWith(head);
+    return (firstDelete == null ? write : requireNonNull(firstDelete.write)).conflictWith(head);
   }
 
   long clientsWriteId(long random) {
@@ -347,7 +389,9 @@ final class Operation {
             write.restored() ? stamp.beforeAllViews() : stamp,
             /* origin= */ null,
             write.fields(),
-            takedown ? null : write.routing());
+            takedown ? null : write.routing(),
+            /* born= */ null,
+            write.isUnrouted());
     return new Change(key, version, write.body());
   }
 
@@ -381,27 +425,42 @@ final class Operation {
     return exposed;
   }
 
-  void acknowledge(Change settled, boolean wasLive) {
-    acknowledge(settled, wasLive, /* replaced= */ false);
+  /** Acknowledges the write, as what has followed that head. */
+  void acknowledge(Change settled, Head base) {
+    acknowledge(settled, base, base.live(), /* replaced= */ false, /* inDoubt= */ false);
   }
 
-  private void acknowledge(Change settled, boolean readLive, boolean replaced) {
+  /** The same for one that cannot tell what it has replaced. */
+  void acknowledgeInDoubt(Change settled, Head base) {
+    acknowledge(settled, base, isPut(last), /* replaced= */ false, /* inDoubt= */ true);
+  }
+
+  private void acknowledge(
+      Change settled, Head base, boolean readLive, boolean replaced, boolean inDoubt) {
     boolean wasLive = claimant == null ? readLive : claimant.wasLive(readLive);
     lastResort = null;
-    if (claimant != null && claimant.isInDoubt()) {
+    if (claimant != null && !claimant.hasAnswer()) {
       giveUpAsHeldUp();
     } else if (!done) {
       Version version = settled.version();
       byte[] receipt = version.takenDown() ? settled.body() : new byte[0];
       for (Item item = last; item != null; item = item.earlier) {
         boolean liveBefore = item.earlier == null ? wasLive : isPut(item.earlier);
+        Refused refusal =
+            firstDelete != null && item.index < firstDelete.index
+                ? requireNonNull(item.write).conflictWith(base)
+                : null;
         documentCall.record(
             item.index,
-            new Outcome.Written(
-                new Head(key, version, isPut(item)),
-                liveBefore,
-                receipt,
-                replaced || item.index != last.index));
+            refusal != null
+                ? refusal
+                : new Outcome.Written(
+                    new Head(key, version, isPut(item)),
+                    liveBefore,
+                    receipt,
+                    replaced || item.index != last.index,
+                    /* offsite= */ null,
+                    claimant == null ? inDoubt : claimant.isInDoubt()));
       }
       progressed();
       end();
@@ -412,12 +471,23 @@ final class Operation {
     finish(new Outcome.Unknown("the write was held up, and others have followed or replaced it"));
   }
 
-  /** Acknowledges a plain write that counts as made just before the one that now stands. */
-  void acknowledgeAsReplaced(Change own, Head later, boolean wasLive) {
+  /**
+   * Acknowledges a plain write that counts as made just before the one that now stands.
+   *
+   * @param created whether it is known to have created that document. One by ballot claims no other
+   *     change, since a rival may have made the same
+   */
+  void acknowledgeAsReplaced(Change own, Head later, Head base, boolean created) {
     if (claimant != null) {
       claimant.replacedBy(later);
     }
-    acknowledge(own, wasLive, /* replaced= */ true);
+    boolean wasLive = routed ? isPut(last) && !created : base.live();
+    acknowledge(
+        own,
+        base,
+        wasLive,
+        /* replaced= */ true,
+        /* inDoubt= */ !created && wasLive != base.live());
   }
 
   void finish(Outcome outcome) {
@@ -460,6 +530,9 @@ final class Operation {
     } else if (exposed) {
       for (Copy edge : catalog.copies().from(documentCall.collection().id())) {
         copiedInView = Math.max(copiedInView, edge.revision());
+      }
+      if (requireNonNull(catalog.ownerOf(key.shard())).routed()) {
+        goByBallot();
       }
     }
   }

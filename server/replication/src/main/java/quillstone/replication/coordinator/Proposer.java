@@ -31,6 +31,10 @@ import quillstone.replication.message.Request.Renewal;
  * it began. It may also pass over a plain write that is still under way. That one is then not
  * confirmed, and is stored again under a ballot, unless what it finds {@linkplain
  * Version#accountsFor accounts for it}. So a plain write always learns its outcome.
+ *
+ * <p>In a routed collection every put and delete takes a ballot, and an id has one contest. Each
+ * write then follows the very version that it was checked against, and every refusal rests on a
+ * decided one.
  */
 final class Proposer {
   /** A plain write as it was first sent, and the version that it had read. */
@@ -56,18 +60,19 @@ final class Proposer {
   /** Whether the plain write is known to have had no effect, whatever has come after it. */
   private boolean afresh;
 
-  /** The external number of the contest in which the next round makes its claim. */
-  private long external;
+  /** The rank of the contest in which the next round makes its claim. */
+  private long contest;
 
   private boolean needsClaim;
 
   /** The latest round's claim, until it is used or released. */
   private @Nullable Claim claim;
 
-  /** An exclusive write as it was last sent, and the version that it followed. */
+  /** A write that needs a ballot as it was last sent, and the version that it followed. */
   private @Nullable Change sent;
 
   private Head base;
+  private final Attempts attempts = new Attempts();
 
   /** A version whose external number and epoch are known to be safe to take on. */
   private Version settled = Version.NONE;
@@ -89,13 +94,14 @@ final class Proposer {
           write != null && write.condition() instanceof Condition.Copies copies
               ? WriteIds.ofCopy(copies.source(), random)
               : operation.clientsWriteId(random);
-      this.external = write == null ? 0 : write.externalVersion();
+      this.contest = write == null ? 0 : write.externalVersion();
       this.base = Head.absent(operation.key());
     } else {
       this.plain = stamped.change;
       this.writeId = plain.version().writeId();
-      this.external = plain.version().external();
+      this.contest = plain.version().external();
       this.base = stamped.read;
+      attempts.add(plain.version(), base);
     }
   }
 
@@ -105,16 +111,33 @@ final class Proposer {
    */
   @Nullable Claim nextClaim(int place, long view, long clock) {
     release();
-    if (sent != null && renewsNext && !operation.isBehindCopy(sent.version())) {
+    boolean routed = operation.isByBallot();
+    if (sent != null && renewsNext && mayRenew(sent.version())) {
       Version version = sent.version();
       var renewal = new Renewal(version, base.version());
-      claim = new Claim(place, version.external(), version.stamp(), renewal, /* urgent= */ false);
-    } else if (needsClaim) {
+      claim =
+          new Claim(place, version.rank(), version.stamp(), renewal, /* urgent= */ false, routed);
+    } else if (needsClaim && (!routed || enterRoutedContest())) {
       var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, WriteIds.inBallots(writeId));
-      claim = new Claim(place, external, ballot, null, /* urgent= */ plain != null);
+      claim = new Claim(place, contest, ballot, null, /* urgent= */ plain != null, routed);
     }
     renewsNext = true;
     return claim;
+  }
+
+  /** One from before its collection was routed needs its claim on existence for its answer. */
+  private boolean mayRenew(Version own) {
+    return !operation.isBehindCopy(own)
+        && (!operation.isByBallot() || own.isByBallot() || operation.claimant() != null);
+  }
+
+  /** It may have begun before its collection was routed. Gives false if the operation has ended. */
+  private boolean enterRoutedContest() {
+    contest = 0;
+    sent = plain == null ? sent : plain;
+    plain = null;
+    operation.endClaiming();
+    return !operation.isDone();
   }
 
   /** Notes that the operation has sent a change with a ballot. */
@@ -163,13 +186,13 @@ final class Proposer {
       resumePlain(plain, reading, repairs);
     } else if (sent != null) {
       resume(sent, reading, repairs);
-    } else if (write.isConditional() && mayLackLaterVersion(reading)) {
+    } else if (mayLackLaterVersion(reading)) {
       refuseForLackOfCopies();
     } else if (write.isChecking()) {
       decide(reading, repairs, this::report);
     } else if (operation.refusal(reading.head()) == null) {
       propose(reading, repairs);
-    } else if (write.isConditional()) {
+    } else if (write.isConditional() || operation.isByBallot()) {
       decide(reading, repairs, this::refuse);
     } else {
       // The number is taken, whichever of its writers wins.
@@ -191,8 +214,12 @@ final class Proposer {
       }
     } else if (reading.version().writeId() == writeId) {
       decide(reading, repairs, this::acknowledge);
-    } else if (requireNonNull(write).isConditional() && mayLackLaterVersion(reading)) {
+    } else if (mayLackLaterVersion(reading)) {
       refuseForLackOfCopies();
+    } else if (isBlind() && own.version().epoch() < operation.epochIn(reading.group())) {
+      operation.giveUpForNewEpoch();
+    } else if (isReplacedIn(reading.head())) {
+      decide(reading, repairs, this::acknowledge);
     } else if (hasHadNoEffect(reading.head())) {
       propose(reading, repairs);
     } else if (++doubts < MAX_DOUBTS) {
@@ -241,14 +268,33 @@ final class Proposer {
   }
 
   private boolean hasHadNoEffect(Head read) {
-    return operation.refusal(read) == null
-        && (!requireNonNull(write).isConditional()
-            || read.version().writeId() == base.version().writeId());
+    if (operation.refusal(read) != null) {
+      return false;
+    }
+    return isBlind()
+        ? !attempts.mayLeadTo(read.version())
+        : !requireNonNull(write).isConditional()
+            || read.version().writeId() == base.version().writeId();
   }
 
-  /** Nothing that an override has left out can replace a takedown. */
-  private static boolean mayLackLaterVersion(Reading reading) {
-    return reading.group().versionedEpoch() < reading.group().epoch()
+  /** Whether it has a ballot only since its collection is routed, and so could be made twice. */
+  private boolean isBlind() {
+    return operation.isByBallot() && !requireNonNull(write).isExclusive();
+  }
+
+  /** Whether the write, which was sent, may be acknowledged as one that has been replaced. */
+  private boolean isReplacedIn(Head later) {
+    return isBlind() && attempts.countAsReplacedIn(later, requireNonNull(write));
+  }
+
+  /**
+   * Whether a copy that an override has left out may have a version which forbids this write, and
+   * which it would outrank. Nothing there can replace a takedown.
+   */
+  private boolean mayLackLaterVersion(Reading reading) {
+    Write own = requireNonNull(write);
+    return (own.isConditional() || (operation.isByBallot() && !own.isPlain()))
+        && reading.group().versionedEpoch() < reading.group().epoch()
         && !reading.version().takenDown();
   }
 
@@ -256,7 +302,7 @@ final class Proposer {
     operation.finish(
         new Outcome.Refused(
             Reason.NO_MAJORITY,
-            "an override has left out a copy of shard %d, so no condition can be checked until that is merged in or wiped"
+            "an override has left out a copy of shard %d, so no condition or version can be checked until that is merged in or wiped"
                 .formatted(operation.key().shard())));
   }
 
@@ -276,16 +322,19 @@ final class Proposer {
       tryAgain();
       return;
     }
-    // A new number builds on no plain write: one that has this number must still follow it.
-    Stamp origin = (own.isConditional() ? read : Version.NONE).plainStamp();
+    Stamp origin = originOf(own, read, ballot);
     Change unranked =
         operation.change(
             read,
             new Stamp(origin.view(), origin.clock(), own.isKeeping() ? read.writeId() : writeId),
             group);
-    var change =
-        new Change(unranked.key(), unranked.version().underBallot(ballot), unranked.body());
-    if (!change.version().isAbove(read) || (external == 0 && ballot.clock() <= read.number())) {
+    Version version = unranked.version().underBallot(ballot);
+    if (operation.isByBallot()) {
+      boolean creates = unranked.head().live() && !reading.head().live();
+      version = version.bornAt(creates ? ballot : read.birth());
+    }
+    var change = new Change(unranked.key(), version, unranked.body());
+    if (!version.isAbove(read) || (version.external() == 0 && ballot.clock() <= read.number())) {
       release();
       quorums.startAgainAbove(operation, read, group.view());
     } else if (operation.restsOn(reading.head(), group)
@@ -302,6 +351,20 @@ final class Proposer {
     }
   }
 
+  /**
+   * Has the view and the clock of the last write that this one is or builds on, of those that
+   * demand no version.
+   */
+  private Stamp originOf(Write own, Version read, Stamp ballot) {
+    if (operation.isByBallot()) {
+      boolean demandsNone =
+          own.condition() == null || own.condition() instanceof Condition.NotNewer;
+      return demandsNone ? ballot : read.plainStamp();
+    }
+    // A new number builds on no plain write: one that has this number must still follow it.
+    return (own.isConditional() ? read : Version.NONE).plainStamp();
+  }
+
   private void sendIfStillLeased(Change change, Reading reading, long promisedNanos) {
     settled = reading.version();
     if (quorums.loop.nanos() - promisedNanos < Claim.LEASE_NANOS / 2) {
@@ -313,10 +376,11 @@ final class Proposer {
 
   private void send(Change change, Reading reading) {
     base = reading.head();
+    attempts.add(change.version(), base);
     operation.noteFollows(base);
     if (requireNonNull(write).isKeeping()) {
       // It changes no document, so it can still be refused once it has been sent.
-      store(change, reading, /* own= */ false, kept -> operation.acknowledge(kept, true));
+      store(change, reading, /* own= */ false, kept -> operation.acknowledge(kept, base));
     } else {
       store(change, reading, /* own= */ true, this::acknowledge);
     }
@@ -325,7 +389,7 @@ final class Proposer {
   /** Gives the version that was read, or a later one, once it is decided. */
   private void decide(Reading reading, Consumer<ReadRepair.Item> repairs, Consumer<Change> then) {
     Version read = reading.version();
-    Stamp ballot = ballotFor(read.external(), reading);
+    Stamp ballot = ballotFor(read.rank(), reading);
     if (reading.isUnrivalled() || (reading.mayBeConfirmed() && !read.equals(writtenBack))) {
       writtenBack = read;
       needsClaim = write != null;
@@ -343,7 +407,8 @@ final class Proposer {
 
   /** Stores a version again, unchanged, above every rival that it may have. */
   private void rewrite(Change held, Stamp ballot, Reading reading, Consumer<Change> then) {
-    Version raised = reading.version().rewrittenUnder(ballot);
+    Version again = reading.version().rewrittenUnder(ballot);
+    Version raised = operation.isByBallot() ? again.bornAt(again.birth()) : again;
     if (isCleared(reading)
         && held.version().equals(reading.version())
         && raised.isAbove(held.version())) {
@@ -354,9 +419,9 @@ final class Proposer {
   }
 
   /** The ballot that a majority has promised in that contest, if any. The next claim is for it. */
-  private @Nullable Stamp ballotFor(long number, Reading reading) {
-    external = number;
-    return claim != null && reading.promised() && claim.external() == number
+  private @Nullable Stamp ballotFor(long rank, Reading reading) {
+    contest = operation.isByBallot() ? 0 : rank;
+    return claim != null && reading.promised() && claim.external() == contest
         ? claim.ballot()
         : null;
   }
@@ -368,11 +433,29 @@ final class Proposer {
 
   private void acknowledge(Change decided) {
     if (decided.version().writeId() == writeId) {
-      operation.acknowledge(decided, base.live());
+      acknowledgeOwn(decided);
+    } else if (sent != null && isReplacedIn(decided.head())) {
+      operation.acknowledgeAsReplaced(
+          sent, decided.head(), base, attempts.createdThatOf(decided.version()));
     } else if (plain != null && decided.version().accountsFor(plain.version())) {
-      operation.acknowledgeAsReplaced(plain, decided.head(), base.live());
+      operation.acknowledgeAsReplaced(plain, decided.head(), base, /* created= */ false);
     } else {
       tryAgain();
+    }
+  }
+
+  private void acknowledgeOwn(Change decided) {
+    if (!operation.isByBallot() || operation.claimant() != null) {
+      operation.acknowledge(decided, base);
+      return;
+    }
+    Attempts.Attempt made = attempts.thatBecame(decided.version());
+    if (made.version().isByBallot() || requireNonNull(write).externalVersion() == 0) {
+      operation.acknowledge(decided, made.base());
+    } else {
+      // Before the collection was routed, its number may have put it after writes that it never
+      // read.
+      operation.acknowledgeInDoubt(decided, made.base());
     }
   }
 

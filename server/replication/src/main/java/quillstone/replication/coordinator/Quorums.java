@@ -113,6 +113,9 @@ final class Quorums {
   /** Starts a write again whose version would not have ranked above the one that it read. */
   void startAgainAbove(Operation operation, Version read, long view) {
     if (read.latestStamp().view() <= view) {
+      if (read.isByBallot()) {
+        operation.goByBallot(); // Controllers that lost entries may not know that it is routed.
+      }
       // Another write took its stamp later, and was stored before this one's look-up.
       heardOf(read.latestStamp().clock());
       readVersions(operation);

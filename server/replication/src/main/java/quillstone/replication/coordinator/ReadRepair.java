@@ -134,17 +134,21 @@ final class ReadRepair {
     Version version = change.version();
     if (!item.needsStoring(version)) {
       item.then.accept(change);
+    } else if (item.needsConfirming(version) && !item.reading.isConfirmable(version)) {
+      quorums.readVersions(item.operation);
     } else {
       var terms =
           !version.hasBallot() && !(item.goal == Goal.DECIDE && version.mayHaveRivals())
               ? null
               : new StoreRound.BallotTerms(
                   item.reading.group().view(), item.needsConfirming(version));
-      boolean readAtOne =
-          !version.equals(item.reading.version()) || item.reading.holders().size() == 1;
+      boolean mayBeUnnoted =
+          !version.equals(item.reading.version())
+              || item.reading.holders().size() == 1
+              || item.needsConfirming(version);
       quorums.store(
           new StoreRound.Item(
-              item.operation, change, false, readAtOne, terms, () -> item.then.accept(change)));
+              item.operation, change, false, mayBeUnnoted, terms, () -> item.then.accept(change)));
     }
   }
 

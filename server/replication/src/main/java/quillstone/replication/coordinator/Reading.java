@@ -16,6 +16,7 @@ import quillstone.replication.message.Reply.Standing;
  * @param settled whether all three are known to have it, or to have had it
  * @param standings what each of the holders says of its rivals
  * @param promised whether a majority granted the operation's claim
+ * @param routed whether the operation goes by the order of a routed collection
  */
 record Reading(
     Group group,
@@ -23,7 +24,8 @@ record Reading(
     List<NodeId> holders,
     boolean settled,
     List<Standing> standings,
-    boolean promised) {
+    boolean promised,
+    boolean routed) {
   Version version() {
     return head.version();
   }
@@ -36,8 +38,17 @@ record Reading(
   boolean isUnrivalled() {
     return !mayHaveRivals(version())
         || standings.contains(Standing.DECIDED)
-        || Collections.frequency(standings, Standing.CONFIRMED) >= Group.MAJORITY
-        || (holders.size() == Group.REPLICAS && !standings.contains(Standing.CHALLENGED));
+        || (isConfirmable(version())
+            && (Collections.frequency(standings, Standing.CONFIRMED) >= Group.MAJORITY
+                || (holders.size() == Group.REPLICAS && !standings.contains(Standing.CHALLENGED))));
+  }
+
+  /**
+   * A version from before its collection was routed has rivals in two contests, and replicas judge
+   * it in one. So it must be known to be decided, or else be stored again.
+   */
+  boolean isConfirmable(Version version) {
+    return !routed || version.isByBallot();
   }
 
   /**
@@ -58,6 +69,8 @@ record Reading(
 
   /** Whether a majority might confirm it, once those that lack it have it. */
   boolean mayBeConfirmed() {
-    return holders.size() < Group.REPLICAS && standings.contains(Standing.CONFIRMED);
+    return isConfirmable(version())
+        && holders.size() < Group.REPLICAS
+        && standings.contains(Standing.CONFIRMED);
   }
 }

@@ -79,13 +79,13 @@ final class StoreRound implements Exchanges.Listener {
    * A change to settle.
    *
    * @param own whether it is the operation's own write, and not a version that it read
-   * @param readAtOne whether it is a version that only one replica gave
+   * @param mayBeUnnoted whether it is a version of which no majority may have noted the reading
    */
   record Item(
       Operation operation,
       Change change,
       boolean own,
-      boolean readAtOne,
+      boolean mayBeUnnoted,
       @Nullable BallotTerms terms,
       Runnable onSettled) {
     Item(
@@ -94,7 +94,7 @@ final class StoreRound implements Exchanges.Listener {
         boolean own,
         @Nullable BallotTerms terms,
         Runnable onSettled) {
-      this(operation, change, own, /* readAtOne= */ false, terms, onSettled);
+      this(operation, change, own, /* mayBeUnnoted= */ false, terms, onSettled);
     }
 
     boolean mayBeSentIn(long view) {
@@ -348,7 +348,7 @@ final class StoreRound implements Exchanges.Listener {
           item.operation.setLastResort(confirmed ? item.onSettled : null);
         } else if (!confirmed) {
           item.operation.proposer(quorums).tryAgain();
-        } else if (item.readAtOne && mayBeVoid(item)) {
+        } else if (item.mayBeUnnoted && mayBeVoid(item)) {
           quorums.readVersions(item.operation);
         } else {
           finish(item);

@@ -338,14 +338,20 @@ final class VersionRound {
             || holders.size() == REPLICAS
             || standings.contains(Reply.Standing.DECIDED);
     return new Reading(
-        batch.group(), read, holders, settled, standings, grantsFor(index) >= MAJORITY);
+        batch.group(),
+        read,
+        holders,
+        settled,
+        standings,
+        grantsFor(index) >= MAJORITY,
+        batch.items().get(index).isByBallot());
   }
 
   private void conclude(Operation operation, Head read, Change settled) {
     if (intent == Intent.READ) {
       operation.finish(new Outcome.Found(settled));
     } else if (operation.repeats(read.version())) {
-      operation.acknowledge(settled, false);
+      operation.acknowledge(settled, read);
     } else {
       write(operation, read);
     }
@@ -371,7 +377,7 @@ final class VersionRound {
       var terms = change.version().mayHaveRivals() ? StoreRound.BallotTerms.OF_PLAIN_WRITE : null;
       quorums.store(
           new StoreRound.Item(
-              operation, change, true, terms, () -> operation.acknowledge(change, read.live())));
+              operation, change, true, terms, () -> operation.acknowledge(change, read)));
     } else {
       quorums.startAgainAbove(operation, read.version(), stamp.view());
     }

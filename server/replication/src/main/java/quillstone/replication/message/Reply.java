@@ -88,8 +88,10 @@ public sealed interface Reply {
    * @param displaced whether a rival leaves another occupant than the change, or is not known
    * @param unseen whether a greater version was here before it, and no other operation has been
    *     allowed here to rest on it
+   * @param covered whether a greater version is known to be here
    */
-  record Overtaken(Stamp stamp, Rival rival, boolean displaced, boolean unseen) {
+  record Overtaken(
+      Stamp stamp, Rival rival, boolean displaced, boolean unseen, @Added(1) boolean covered) {
     /** How far a write has got that was cleared by another occupant than the change leaves. */
     public enum Rival {
       @Tag(0)

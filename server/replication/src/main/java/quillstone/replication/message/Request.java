@@ -36,15 +36,28 @@ public sealed interface Request {
   }
 
   /**
-   * Asks for a promise to confirm no lower ballot among one id's versions of one external number.
+   * Asks for a promise to confirm no lower ballot among one id's versions of one rank.
    *
    * @param place that of the id among the request's keys
+   * @param external the {@linkplain Version#rank rank}
    * @param renewal null unless a version has been sent under this ballot
    * @param urgent whether it is for a plain write that lost a race, which has the next turn
+   * @param routed whether it is in a routed collection, where nobody claims existence
    */
-  record Claim(int place, long external, Stamp ballot, @Nullable Renewal renewal, boolean urgent) {
+  record Claim(
+      int place,
+      long external,
+      Stamp ballot,
+      @Nullable Renewal renewal,
+      boolean urgent,
+      @Added(1) boolean routed) {
     /** For how long a claim that was granted keeps others out, unless its change arrives. */
     public static final long LEASE_NANOS = MILLISECONDS.toNanos(500);
+
+    public Claim(
+        int place, long external, Stamp ballot, @Nullable Renewal renewal, boolean urgent) {
+      this(place, external, ballot, renewal, urgent, /* routed= */ false);
+    }
   }
 
   /**
@@ -93,7 +106,7 @@ public sealed interface Request {
     public boolean passesOver(Version other) {
       return other.isAbove(base)
           && sent.isAbove(other)
-          && other.external() == sent.external()
+          && (sent.isByBallot() || other.external() == sent.external())
           && other.writeId() != base.writeId()
           && other.writeId() != sent.writeId();
     }

@@ -70,7 +70,7 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
     for (int i = 0; i < granted.size(); i++) {
       Request.Claim ballot = request.claims().get(i);
       int place = ballot.place();
-      boolean reading = !writing.get(place) && ballot.renewal() == null;
+      boolean reading = !writing.get(place) && ballot.renewal() == null && !ballot.routed();
       if (granted.get(i)
           && (reading
               ? !existence.admitsReader(ballot.ballot(), heads.get(place))
@@ -83,7 +83,9 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
     for (int i = unrefusable.nextClearBit(0);
         i < heads.size();
         i = unrefusable.nextClearBit(i + 1)) {
-      existence.noteRelied(heads.get(i).key(), heads.get(i).version().stamp());
+      if (request.intent() != Request.Intent.READ || !existence.awaitsRival(heads.get(i))) {
+        existence.noteRelied(heads.get(i).key(), heads.get(i).version().stamp());
+      }
     }
     return clearances;
   }
@@ -91,6 +93,7 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
   /**
    * A put of another routing, cleared here before a restart, may be stored on one peer alone. Its
    * number could later put it above this write, so the seat must first have heard from both peers.
+   * Claims have routings only during an upgrade from 0.6.
    */
   private boolean mayHaveUnknownRival(ExistenceClaim claim, Key key, long askedAt) {
     return claim.leaves().routing() != null && promises.mayHaveForgotten(key, askedAt);

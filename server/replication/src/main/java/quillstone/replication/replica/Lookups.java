@@ -41,7 +41,10 @@ final class Lookups {
   }
 
   static Share shareOf(Request.Store puts) {
-    long bytes = puts.changes().stream().mapToLong(c -> bytesOf(c.key()) + c.body().length).sum();
+    long bytes =
+        puts.changes().stream()
+            .mapToLong(c -> bytesOf(c.key()) + c.body().length + c.version().routingBytes())
+            .sum();
     return new Share(Intent.PUT, REQUEST_BYTES + bytes);
   }
 

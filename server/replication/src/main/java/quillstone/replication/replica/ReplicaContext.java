@@ -11,6 +11,7 @@ import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
@@ -98,7 +99,10 @@ final class ReplicaContext {
         new LinkProbes(
             loop, exchanges, placement, new Request.Hello(), silent -> silentSources = silent);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
-    this.existence = new ExistenceClaims(loop);
+    this.existence =
+        new ExistenceClaims(
+            loop,
+            () -> outside.controllers().state().featureVersion() >= FeatureVersion.ROUTED_ORDER);
     this.screen = new PutScreen(loop, store);
     this.renumbering = new Renumbering(loop, store, placement, holdings, intake, screen, settings);
     this.fence = new Fence(outside.disk());

@@ -239,7 +239,10 @@ final class Responder {
     }
 
     private Reply.Standing standingOf(Head head, long askedAt, @Nullable Stamp claimed) {
-      Reply.Standing own = promises.standingOf(head, askedAt, claimed);
+      Reply.Standing own =
+          existence.awaitsRival(head)
+              ? Reply.Standing.CHALLENGED
+              : promises.standingOf(head, askedAt, claimed);
       return own != Reply.Standing.CHALLENGED && isDecided(head) ? Reply.Standing.DECIDED : own;
     }
 

@@ -13,7 +13,7 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.replication.message.Request.Claim;
 
-/** A replica's promises about one id's versions of one external number. */
+/** A replica's promises about one id's versions of one rank. */
 final class Contest {
   /** Longer than the pause between two tries of a writer. */
   private static final long TURN_NANOS = LEASE_NANOS / 4;
@@ -75,9 +75,11 @@ final class Contest {
         version.hasBallot()
             ? reachesBackTo(version.stamp())
             : memory.tenure.beganBy(version.stamp().view());
-    return remembers
-        && !mayOutrank(floor, version)
-        && !hasHigher(version, other -> other.mayIgnore(version));
+    return remembers && knowsNoRivalOf(version);
+  }
+
+  boolean knowsNoRivalOf(Version version) {
+    return !mayOutrank(floor, version) && !hasHigher(version, other -> other.mayIgnore(version));
   }
 
   boolean reachesBackTo(Stamp ballot) {

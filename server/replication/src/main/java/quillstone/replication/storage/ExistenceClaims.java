@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
@@ -37,11 +38,25 @@ import quillstone.replication.message.Request.ExistenceClaim;
  * one is, what another write reads may not be what it replaces, so that one has to wait. After a
  * short lease it may overtake instead, and the first is told so when it arrives.
  *
- * <p>No change is ever turned away here. Nothing is durable, and the loop owns it all.
+ * <p>No change is ever turned away here. Nothing is durable, and the loop owns it all. Whatever is
+ * forgotten leaves a floor, below which a write is told that it may have been overtaken.
+ *
+ * <p>Nobody claims in a routed collection, so claims have routings only during an upgrade from 0.6.
  */
 public final class ExistenceClaims {
-  /** At about 200 bytes each. The oldest go first, which are those of writes that never came. */
-  private static final int MAX_IDS = 65_536;
+  /**
+   * Enough for some 75,000 writes under way. Those that have ended go first, and then the oldest.
+   */
+  static final long MAX_BYTES = 32 << 20;
+
+  /** About what an entry takes, apart from its ids and routings. */
+  private static final int ENTRY_BYTES = 400;
+
+  /**
+   * An id is forgotten so long after its last write began, or up to a quarter later. An open claim
+   * first waits for another write of the id or another view, so that no answer rests on a clock.
+   */
+  static final long KEEP_NANOS = SECONDS.toNanos(120);
 
   private static final int MAX_ENTRIES_PER_ID = 256;
 
@@ -67,6 +82,10 @@ public final class ExistenceClaims {
     final @Nullable Occupant leaves;
 
     long leasedUntilNanos;
+    long addedNanos;
+
+    /** What it counts for while it is in the table. */
+    int bytes;
 
     /** What its writer was told here, if it may have passed over another. */
     @Nullable Head overtookAt;
@@ -102,6 +121,15 @@ public final class ExistenceClaims {
       this.leaves = leaves;
     }
 
+    /** The claim, its head and its versions each have their own texts, of two bytes a character. */
+    int estimateBytes() {
+      return ENTRY_BYTES + 4 * (key.id().length() + routingLength(leaves) + routingLength(found));
+    }
+
+    private static int routingLength(@Nullable Occupant occupant) {
+      return occupant == null || occupant.routing() == null ? 0 : occupant.routing().length();
+    }
+
     boolean changes() {
       return found != null && !found.equals(leaves);
     }
@@ -112,6 +140,11 @@ public final class ExistenceClaims {
       }
       return !released
           && (rank.mayComeAbove(Rank.of(version)) || stamp.compareTo(version.stamp()) > 0);
+    }
+
+    /** Were it forgotten, a rival could pass unawares, here and at a replica that never had it. */
+    boolean isOpenClaim() {
+      return leaves != null && endedAt == 0;
     }
 
     boolean isCovered() {
@@ -236,7 +269,14 @@ public final class ExistenceClaims {
   }
 
   private final Loop loop;
+  private final BooleanSupplier isUpgraded;
+
+  /** In the order of each id's last entry. */
   private final SequencedMap<Key, List<Entry>> entries = new LinkedHashMap<>();
+
+  /** Those that have ended, and stay for a write that may yet arrive. */
+  private final SequencedSet<Entry> kept = new LinkedHashSet<>();
+
   private final SequencedSet<Lookup> lookups = new LinkedHashSet<>();
   private final Queue<Entry> ended = new ArrayDeque<>();
   private final Map<Integer, ShardMemory> memories = new HashMap<>();
@@ -246,9 +286,20 @@ public final class ExistenceClaims {
 
   private final ExistenceTurns turns = new ExistenceTurns();
   private long moment;
+  private long heldBytes;
+  private boolean expiring;
 
-  public ExistenceClaims(Loop loop) {
+  /**
+   * @param isUpgraded false during an upgrade from 0.6, when claims guard routings, and so never
+   *     expire. Nor does a reader of that release wait for a rival
+   */
+  public ExistenceClaims(Loop loop, BooleanSupplier isUpgraded) {
     this.loop = loop;
+    this.isUpgraded = isUpgraded;
+  }
+
+  public long heldBytes() {
+    return heldBytes;
   }
 
   public Lookup beginLookup() {
@@ -364,6 +415,22 @@ public final class ExistenceClaims {
     }
   }
 
+  /**
+   * Whether that head has come ahead of a write that overtook it. A reader then needs a ballot, and
+   * so waits for the rival: once shown, the write could not be stored afresh after it.
+   */
+  public boolean awaitsRival(Head head) {
+    if (awaitingRivals.isEmpty() || !isUpgraded.getAsBoolean()) {
+      return false;
+    }
+    return entriesOf(head.key()).stream()
+        .anyMatch(
+            entry ->
+                entry.stamp.equals(head.version().stamp())
+                    && !entry.relied
+                    && awaitingRivals.containsKey(entry));
+  }
+
   /** Notes that an answer may rest on the write with that stamp. */
   public void noteRelied(Key key, Stamp stamp) {
     for (Entry entry : entriesOf(key)) {
@@ -396,6 +463,9 @@ public final class ExistenceClaims {
     var accepted = new ArrayList<Accepted>(changes.size());
     for (Change change : changes) {
       Version version = change.version();
+      if (version.isByBallot()) {
+        continue;
+      }
       Entry entry =
           entryFor(change.key(), version.stamp(), Rank.of(version), Occupant.of(change.head()));
       arrive(entry, version);
@@ -408,7 +478,9 @@ public final class ExistenceClaims {
         List<Entry> rivals = stored(each.entry, each.version);
         boolean undone = isUndone(each.entry, each.version);
         if (mayHaveForgottenRivalsOf(each.entry)) {
-          overtaken.add(new Overtaken(each.entry.stamp, Overtaken.Rival.SENT, true, false));
+          overtaken.add(
+              new Overtaken(
+                  each.entry.stamp, Overtaken.Rival.SENT, true, false, each.entry.isCovered()));
         } else if (each.entry.isUnseen() || !rivals.isEmpty() || undone) {
           overtaken.add(report(each.entry, rivals, undone));
         }
@@ -503,7 +575,7 @@ public final class ExistenceClaims {
             .orElse(Overtaken.Rival.NONE);
     boolean displaced =
         undone || rivals.stream().anyMatch(rival -> !Objects.equals(rival.leaves, own.leaves));
-    return new Overtaken(own.stamp, furthest, displaced, own.isUnseen());
+    return new Overtaken(own.stamp, furthest, displaced, own.isUnseen(), own.isCovered());
   }
 
   private List<Entry> entriesOf(Key key) {
@@ -524,26 +596,71 @@ public final class ExistenceClaims {
   private void add(Entry entry) {
     List<Entry> ofId = entries.computeIfAbsent(entry.key, _ -> new ArrayList<>(1));
     ofId.add(entry);
-    if (ofId.size() > MAX_ENTRIES_PER_ID) {
-      dropFirst(ofId);
-    } else if (ofId.size() > 1) {
+    entry.addedNanos = loop.nanos();
+    entry.bytes = entry.estimateBytes();
+    heldBytes += entry.bytes;
+    if (ofId.size() > 1) {
       entries.putLast(entry.key, ofId);
-    } else if (entries.size() > MAX_IDS) {
-      entries.pollFirstEntry().getValue().forEach(this::dropped);
+    }
+    if (ofId.size() > MAX_ENTRIES_PER_ID) {
+      drop(ofId.stream().filter(each -> !each.isOpenClaim()).findFirst().orElse(ofId.getFirst()));
+    }
+    while (heldBytes > MAX_BYTES) {
+      drop(kept.isEmpty() ? entries.firstEntry().getValue().getFirst() : kept.getFirst());
+    }
+    expireLater();
+  }
+
+  private void expireLater() {
+    if (!expiring && !entries.isEmpty()) {
+      expiring = true;
+      loop.schedule(KEEP_NANOS / 4, this::expire);
     }
   }
 
-  private void dropFirst(List<Entry> ofId) {
-    Entry first = ofId.removeFirst();
-    dropped(first);
-    for (Entry other : ofId) {
-      other.claimed &= first.overtookAt == null || other.stamp.compareTo(first.stamp) > 0;
+  private void expire() {
+    while (!entries.isEmpty() && isUpgraded.getAsBoolean()) {
+      List<Entry> oldest = entries.firstEntry().getValue();
+      if (loop.nanos() - oldest.getLast().addedNanos < KEEP_NANOS) {
+        break;
+      }
+      long view = memoryOf(oldest.getFirst().key).view;
+      for (Entry entry : List.copyOf(oldest)) {
+        if (entry.isOpenClaim() && entry.storedMeanwhile == null && entry.stamp.view() >= view) {
+          entry.addedNanos = loop.nanos();
+          entries.putLast(entry.key, oldest);
+        } else {
+          drop(entry);
+        }
+      }
     }
+    endWaitsForRivals();
+    expiring = false;
+    expireLater();
   }
 
-  private void dropped(Entry entry) {
+  /** Forgets one that could still matter, so that it and any which it overtook are doubted. */
+  private void drop(Entry entry) {
+    remove(entry);
     ShardMemory memory = memoryOf(entry.key);
     memory.floor = ShardPromises.higher(memory.floor, entry.stamp);
+    entry.claimed &= entry.endedAt != 0;
+    for (Entry other : entriesOf(entry.key)) {
+      other.claimed &= entry.overtookAt == null || other.stamp.compareTo(entry.stamp) > 0;
+    }
+  }
+
+  private void remove(Entry entry) {
+    List<Entry> ofId = requireNonNull(entries.get(entry.key));
+    ofId.remove(entry);
+    if (ofId.isEmpty()) {
+      entries.remove(entry.key);
+    }
+    if (!kept.isEmpty()) {
+      kept.remove(entry);
+    }
+    heldBytes -= entry.bytes;
+    entry.bytes = 0;
   }
 
   private ShardMemory memoryOf(Key key) {
@@ -562,17 +679,17 @@ public final class ExistenceClaims {
     long seenByAll = lookups.isEmpty() ? moment : lookups.getFirst().begunAt;
     while (!ended.isEmpty() && ended.element().endedAt <= seenByAll) {
       Entry entry = ended.remove();
-      List<Entry> ofId = entries.get(entry.key);
-      if (ofId == null) {
+      if (entry.bytes == 0) {
         continue;
       }
+      List<Entry> ofId = entriesOf(entry.key);
       if (entry.released || (entry.overtookAt == null && !entry.overtaken)) {
-        ofId.remove(entry);
+        remove(entry);
+      } else {
+        kept.add(entry);
       }
-      if (ofId.isEmpty()) {
-        entries.remove(entry.key);
-      } else if (ofId.size() > KEPT_PER_ID && ofId.getFirst().isPast(seenByAll, loop.nanos())) {
-        dropFirst(ofId);
+      if (ofId.size() > KEPT_PER_ID && ofId.getFirst().isPast(seenByAll, loop.nanos())) {
+        drop(ofId.getFirst());
       }
     }
   }

@@ -38,7 +38,7 @@ public final class Intake {
    */
   private static final long INDEX_STALL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** About what a change takes in memory, apart from its body. */
+  /** About what a change takes in memory, apart from its id, routing and body. */
   private static final long CHANGE_OVERHEAD_BYTES = 200;
 
   /** A frame from its first change until it is searchable. */
@@ -381,7 +381,7 @@ public final class Intake {
   }
 
   private static long bytesOf(Change change) {
-    return CHANGE_OVERHEAD_BYTES + change.body().length;
+    return CHANGE_OVERHEAD_BYTES + change.textBytes();
   }
 
   private void applied(Draft draft, Frame frame) {

@@ -36,9 +36,9 @@ import quillstone.replication.storage.Tenure.Predecessor;
 
 /**
  * The ballots that this replica has promised, as an acceptor of CASPaxos. A <em>contest</em> is one
- * id's versions of one external number. The replica stores whatever it is sent, but it
- * <em>confirms</em> a version, a plain one too, only if it promised no higher ballot before it had
- * it.
+ * id's versions of one {@linkplain Version#rank rank}. The replica stores whatever it is sent, but
+ * it <em>confirms</em> a version, a plain one too, only if it promised no higher ballot before it
+ * had it.
  *
  * <p>Nothing here is durable. So the replica confirms no ballot from before its {@link Tenure},
  * unless its predecessor does too. A restart or the loss of a shard begins a higher view. A promise
@@ -88,7 +88,7 @@ public final class Promises {
         return false;
       }
       // One of a lower number is below the whole contest, and is not worth keeping.
-      promise.tell(read.external() < claim.external() ? Version.NONE : read);
+      promise.tell(read.rank() < claim.external() ? Version.NONE : read);
       return true;
     }
   }
@@ -186,6 +186,7 @@ public final class Promises {
     }
     Contest contest = use(key, claim.external(), nowNanos);
     contest.memory.tenure.serve(view);
+    contest.memory.routed |= claim.routed();
     Stamp ballot = claim.ballot();
     Renewal renewal = claim.renewal();
     Promise promise = contest.find(ballot);
@@ -193,7 +194,7 @@ public final class Promises {
       boolean granted =
           renewal == null
               ? late && contest.isOpenTo(claim, nowNanos)
-              : contest.confirms(renewal.sent());
+              : confirms(contest, renewal.sent());
       if (claim.urgent()) {
         contest.noteUrgentClaim(granted, nowNanos);
       }
@@ -223,7 +224,9 @@ public final class Promises {
 
   /** Whether it would have granted the renewal when it last had the seat. */
   public boolean recallsNoRival(Key key, Claim renewal) {
-    return peek(key, renewal.external()).recallsNoRivalOf(requireNonNull(renewal.renewal()).sent());
+    Version sent = requireNonNull(renewal.renewal()).sent();
+    Contest contest = peek(key, renewal.external());
+    return contest.recallsNoRivalOf(sent) && hasNoRoutedRival(contest, sent);
   }
 
   /** Notes that the predecessor {@link #recallsNoRival}. */
@@ -319,7 +322,7 @@ public final class Promises {
     var accepted = new ArrayList<Accepted>();
     for (Change change : changes) {
       if (change.version().hasBallot()) {
-        Contest contest = use(change.key(), change.version().external(), nowNanos);
+        Contest contest = use(change.key(), change.version().rank(), nowNanos);
         contest.memory.tenure.serve(view);
         Promise promise = promise(contest, change.version().stamp());
         promise.releasable = false;
@@ -332,7 +335,7 @@ public final class Promises {
       for (Accepted each : accepted) {
         each.promise.storedAt = Math.min(each.promise.storedAt, ++moment);
         each.contest.memory.open.remove(each.promise);
-        if (!each.contest.confirms(each.version)) {
+        if (!confirms(each.contest, each.version)) {
           unconfirmed.add(each.version.stamp());
         }
       }
@@ -340,7 +343,7 @@ public final class Promises {
         Version version = change.version();
         if (!version.hasBallot()
             && version.mayHaveRivals()
-            && !peek(change.key(), version.external()).confirms(version)) {
+            && !confirms(peek(change.key(), version.rank()), version)) {
           unconfirmed.add(version.stamp());
         }
       }
@@ -360,7 +363,7 @@ public final class Promises {
     if (!version.mayHaveRivals()) {
       return Standing.CONFIRMED;
     }
-    Contest contest = peek(key, version.external());
+    Contest contest = peek(key, version.rank());
     ShardPromises memory = contest.memory;
     if (contest.challenges(version, claimed)
         || (Promise.mayOutrank(contest.floor, version)
@@ -374,6 +377,17 @@ public final class Promises {
       return Standing.CHALLENGED;
     }
     return memory.tenure.wasBriefedBy(askedAt) ? Standing.CONFIRMED : Standing.UNCHALLENGED;
+  }
+
+  private boolean confirms(Contest contest, Version version) {
+    return contest.confirms(version) && hasNoRoutedRival(contest, version);
+  }
+
+  /** A write from before its collection was routed has rivals in that contest too. */
+  private boolean hasNoRoutedRival(Contest own, Version version) {
+    return !own.memory.routed
+        || version.rank() == 0
+        || peek(own.subject.key(), 0).knowsNoRivalOf(version);
   }
 
   /** The copies may have lost versions, or others may have had their seats. */

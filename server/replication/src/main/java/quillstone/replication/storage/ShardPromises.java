@@ -25,6 +25,9 @@ final class ShardPromises {
 
   long lastDroppedStoredAt;
 
+  /** Whether it has been asked for a promise in the order of a routed collection. */
+  boolean routed;
+
   void noteUnfulfilled(int slot, Stamp ballot) {
     unfulfilled.merge(slot, ballot, ShardPromises::higher);
   }

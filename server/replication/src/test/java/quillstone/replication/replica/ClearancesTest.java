@@ -36,7 +36,8 @@ class ClearancesTest {
   private final Loop loop = new World(1).machine("a").start().loop();
   private final Clocks clocks = new Clocks(1);
   private final Clearances clearances =
-      new Clearances(new ExistenceClaims(loop), new Promises(loop, /* idleContests= */ 0), clocks);
+      new Clearances(
+          new ExistenceClaims(loop, () -> true), new Promises(loop, /* idleContests= */ 0), clocks);
 
   /** The delete finds nothing, so it goes ahead with a low clock, and may rank above its equal. */
   @ParameterizedTest

@@ -33,7 +33,12 @@ public record Manifest(
     @Added(1) @Nullable Damage damage,
     @Added(2) List<Head> unindexed) {
   public static final String NAME = "manifest";
-  public static final int VERSION = 6;
+
+  /**
+   * It differs from 6 only in that rows may have the last two flags of {@link VersionCodec}. None
+   * does before an upgrade has ended, so segments keep their version, and can move to older nodes.
+   */
+  public static final int VERSION = 7;
 
   /** It has the same shape, and names only segments that 6880e6d3 can read. */
   private static final int OLDEST_VERSION = 4;

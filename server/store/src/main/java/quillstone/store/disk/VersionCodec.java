@@ -14,8 +14,8 @@ import quillstone.model.document.Version;
 
 /**
  * A version in a row: a byte of flags, the external number, the stamp, and then whichever of the
- * epoch, the origin, the count of fields and the routing the flags name. Format 4 knew only the
- * first flag, so its rows read alike.
+ * epoch, the origin, the count of fields, the routing and the birth the flags name. Format 4 knew
+ * only the first flag, so its rows read alike.
  */
 public final class VersionCodec {
   private static final int TAKEN_DOWN = 1;
@@ -23,11 +23,16 @@ public final class VersionCodec {
   private static final int HAS_ORIGIN = 4;
   private static final int HAS_FIELDS = 8;
   private static final int HAS_ROUTING = 16;
-  private static final int ALL_FLAGS =
-      TAKEN_DOWN | HAS_EPOCH | HAS_ORIGIN | HAS_FIELDS | HAS_ROUTING;
+  private static final int HAS_BIRTH = 32;
 
-  /** Ten numbers, of at most ten bytes each, and the length of a routing. */
-  private static final int MAX_BYTES = 105;
+  /** It never goes with a routing, so no flags are {@link VersionTable#DOC_MARK}. */
+  private static final int UNROUTED = 64;
+
+  private static final int ALL_FLAGS =
+      TAKEN_DOWN | HAS_EPOCH | HAS_ORIGIN | HAS_FIELDS | HAS_ROUTING | HAS_BIRTH | UNROUTED;
+
+  /** Twelve numbers, of at most ten bytes each, and the length of a routing. */
+  private static final int MAX_BYTES = 125;
 
   private VersionCodec() {}
 
@@ -45,12 +50,15 @@ public final class VersionCodec {
 
   static void write(Version version, DataOutput out) throws IOException {
     Stamp origin = version.origin();
+    Stamp born = version.born();
     out.writeVInt(
         (version.takenDown() ? TAKEN_DOWN : 0)
             | (version.epoch() != 0 ? HAS_EPOCH : 0)
             | (origin != null ? HAS_ORIGIN : 0)
             | (version.fields() != 0 ? HAS_FIELDS : 0)
-            | (version.routing() != null ? HAS_ROUTING : 0));
+            | (version.routing() != null ? HAS_ROUTING : 0)
+            | (born != null ? HAS_BIRTH : 0)
+            | (version.unrouted() ? UNROUTED : 0));
     out.writeZLong(version.external());
     writeStamp(version.stamp(), out);
     if (version.epoch() != 0) {
@@ -66,6 +74,10 @@ public final class VersionCodec {
     if (version.routing() != null) {
       out.writeString(version.routing());
     }
+    if (born != null) {
+      out.writeZLong(born.view());
+      out.writeZLong(born.clock());
+    }
   }
 
   public static Version read(ByteArrayDataInput in) {
@@ -77,8 +89,17 @@ public final class VersionCodec {
       Stamp origin = (flags & HAS_ORIGIN) == 0 ? null : readStamp(in);
       int fields = (flags & HAS_FIELDS) == 0 ? 0 : in.readVInt();
       String routing = (flags & HAS_ROUTING) == 0 ? null : readRouting(in);
+      Stamp born = (flags & HAS_BIRTH) == 0 ? null : new Stamp(in.readZLong(), in.readZLong(), 0);
       return new Version(
-          (flags & TAKEN_DOWN) != 0, epoch, external, stamp, origin, fields, routing);
+          (flags & TAKEN_DOWN) != 0,
+          epoch,
+          external,
+          stamp,
+          origin,
+          fields,
+          routing,
+          born,
+          (flags & UNROUTED) != 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -94,7 +115,8 @@ public final class VersionCodec {
   }
 
   static boolean mayBeginWith(int firstByte) {
-    return (firstByte & ~ALL_FLAGS) == 0;
+    return (firstByte & ~ALL_FLAGS) == 0
+        && ((firstByte & UNROUTED) == 0 || (firstByte & (TAKEN_DOWN | HAS_ROUTING)) == 0);
   }
 
   private static void writeStamp(Stamp stamp, DataOutput out) throws IOException {

@@ -131,6 +131,7 @@ final class VersionBuffer {
     long bytes =
         (long) OVERHEAD_BYTES
             + version.key().id().length
+            + version.version().routingBytes()
             + version.summary().length
             + version.content().bodyBytes();
     if (version.isDocument()) {

@@ -15,7 +15,7 @@ import quillstone.model.document.Version;
 class VersionCodecTest {
   static Stream<Version> everyCombination() {
     var largest = new Stamp(Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
-    return IntStream.range(0, 64)
+    return IntStream.range(0, 256)
         .mapToObj(
             bits ->
                 new Version(
@@ -25,7 +25,9 @@ class VersionCodecTest {
                     (bits & 4) != 0 ? largest : largest.beforeAllViews(),
                     (bits & 8) != 0 ? largest : null,
                     (bits & 16) != 0 ? Integer.MAX_VALUE : 0,
-                    (bits & 32) != 0 ? "é".repeat(256) : null));
+                    (bits & 32) != 0 ? "é".repeat(256) : null,
+                    (bits & 64) != 0 ? new Stamp(Long.MAX_VALUE, Long.MAX_VALUE, 0) : null,
+                    (bits & (128 | 32 | 1)) == 128));
   }
 
   @ParameterizedTest
@@ -35,6 +37,8 @@ class VersionCodecTest {
     var in = new ByteArrayDataInput(bytes);
 
     assertThat(VersionCodec.read(in)).hasToString(version.toString());
+    assertThat(VersionCodec.encode(VersionCodec.read(new ByteArrayDataInput(bytes))))
+        .isEqualTo(bytes);
     assertThat(in.eof()).isTrue();
     assertThat(VersionCodec.mayBeginWith(bytes[0])).isTrue();
   }
@@ -51,5 +55,15 @@ class VersionCodecTest {
 
     assertThat(VersionCodec.encode(version))
         .isEqualTo(HexFormat.of().parseHex("0e0a04060400000000000000020c0e080000000000000009"));
+  }
+
+  @Test
+  void soDoABirthAndTheSignOfNoRouting() {
+    var version =
+        new Version(false, 0, 5, new Stamp(2, 3, 4), null, 0, null, new Stamp(1, 2, 0), true);
+    byte[] bytes = HexFormat.of().parseHex("600a040604000000000000000204");
+
+    assertThat(VersionCodec.encode(version)).isEqualTo(bytes);
+    assertThat(VersionCodec.read(new ByteArrayDataInput(bytes)).unrouted()).isTrue();
   }
 }

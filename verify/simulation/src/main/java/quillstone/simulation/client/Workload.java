@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -55,7 +56,7 @@ public final class Workload {
   private final List<String> ids;
   private final int externalPercent;
   private final int takedownPercent;
-  private final boolean routed;
+  private final int routedFrom;
   private final Delay timeout;
   private final Predicate<NodeId> mustServe;
   private int serial;
@@ -80,10 +81,11 @@ public final class Workload {
             ? dice.oneOf(0, 1)
             : (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
-    routed =
-        (scale == Scale.SMALL || scale == Scale.CONDITIONS)
+    boolean routed =
+        (scale == Scale.SMALL || scale == Scale.CONDITIONS || scale == Scale.OVERRIDE)
             && !cluster.shape().isUpgrading()
-            && dice.oneIn(4);
+            && dice.oneIn(3);
+    routedFrom = routed ? dice.oneOf(0, dice.below(40)) : Integer.MAX_VALUE;
   }
 
   public List<String> ids() {
@@ -167,14 +169,19 @@ public final class Workload {
         read.live() && dice.oneIn(4) ? new Write(Action.DELETE, id, 0, new byte[0]) : put(id, 0);
     Condition condition =
         read.live() ? Condition.Unchanged.since(read.version()) : new Condition.Absent();
-    Write named = read.live() ? write.withRouting(read.version().routing()) : write;
+    Write named = read.live() ? write.withRoutingOf(found) : write;
     var _ = send(dice.among(clients), List.of(named.onCondition(condition)));
   }
 
   /** A put that no other write can be mistaken for. */
   public Write put(String id, long external) {
     return new Write(Action.PUT, id, external, Filing.source(++serial, occurrencesIn(id)))
-        .withRouting(routed ? dice.oneOf("a", "a", "b") : null);
+        .withRouting(routing());
+  }
+
+  /** The first is drawn at any time, so that the collection becomes routed among other writes. */
+  private @Nullable String routing() {
+    return serial < routedFrom || dice.oneIn(5) ? null : dice.oneOf("a", "a", "b");
   }
 
   private int occurrencesIn(String id) {
@@ -269,7 +276,9 @@ public final class Workload {
       external = 1L + dice.below((int) external); // A feed replays an old version.
     }
     Write write =
-        dice.oneIn(4) ? new Write(Action.DELETE, id, external, new byte[0]) : put(id, external);
+        dice.oneIn(4)
+            ? new Write(Action.DELETE, id, external, new byte[0]).withRouting(routing())
+            : put(id, external);
     if (scale == Scale.CONDITIONS && write.action() == Action.PUT && dice.oneIn(3)) {
       return write.onCondition(external == 0 ? new Condition.Absent() : new Condition.NotNewer());
     }

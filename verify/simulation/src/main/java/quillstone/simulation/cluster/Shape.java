@@ -108,11 +108,16 @@ public record Shape(
 
   /** A founder claims to be of release 0.5, so that all nodes do without what is newer. */
   public Shape upgrading() {
+    return upgradingFrom(RELEASED_VERSION);
+  }
+
+  /** The same, from the release with that feature version. */
+  public Shape upgradingFrom(int featureVersion) {
     var all = new ArrayList<>(members);
     Member old = all.stream().filter(each -> each.has(Role.DATA)).findFirst().orElseThrow();
     all.set(
         all.indexOf(old),
-        new Member(old.id(), old.rack(), old.roles(), old.address(), old.http(), RELEASED_VERSION));
+        new Member(old.id(), old.rack(), old.roles(), old.address(), old.http(), featureVersion));
     return new Shape(all, founders, shards, replication, control, scatter);
   }
 

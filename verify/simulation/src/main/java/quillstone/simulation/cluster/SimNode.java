@@ -1,5 +1,7 @@
 package quillstone.simulation.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -53,12 +55,17 @@ public final class SimNode {
    * @param own each collection's writes and reads, which reach no other
    */
   public record Front(
-      Documents documents,
+      Supplier<Documents> founding,
       Searches searches,
       EvidenceSource evidence,
       CollectionService collections,
       Function<CollectionEntry, Documents> own,
-      Listings listings) {}
+      Listings listings) {
+    /** Those of the first collection, as this node now knows it. */
+    public Documents documents() {
+      return founding.get();
+    }
+  }
 
   /** Records nothing. Each thread has its own, since even that takes a lock. */
   private static final ThreadLocal<MeterRegistry> NO_METERS =
@@ -210,7 +217,9 @@ public final class SimNode {
       CollectionEntry founding = control.state().catalog().entries().getFirst();
       front =
           new Front(
-              collections.documentsOf(founding),
+              () ->
+                  collections.documentsOf(
+                      requireNonNullElse(collections.catalog().ownerOf(founding.id()), founding)),
               collections.searchesOf(founding),
               evidence,
               collections,

@@ -25,6 +25,9 @@ final class Attempt {
   /** Whether copies were left out while it was under way, so that it may outrank their numbers. */
   boolean ranWhileAwaitingCopies;
 
+  /** Whether a write with a routing, this one included, was known to have been taken by then. */
+  boolean routed;
+
   /** Whether it is a put whose change has been sent to a replica. */
   boolean sent;
 
@@ -105,9 +108,13 @@ final class Attempt {
   }
 
   private boolean outranks(Attempt other, Version otherVersion) {
-    return write.action() == Action.TAKEDOWN
-        || write.externalVersion() > otherVersion.external()
-        || (write.isPlain() && ranWhileAwaitingCopies && !other.write.isPlain());
+    if (write.action() == Action.TAKEDOWN) {
+      return true;
+    }
+    // In a routed index no write that was given up on overrides a later one.
+    return !other.routed
+        && (write.externalVersion() > otherVersion.external()
+            || (write.isPlain() && ranWhileAwaitingCopies && !other.write.isPlain()));
   }
 
   @Override

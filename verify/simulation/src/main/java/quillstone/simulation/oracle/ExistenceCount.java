@@ -30,10 +30,13 @@ record ExistenceCount(int least, int most) {
   }
 
   /**
-   * One that learns only that it has been replaced claims no change, though it may have made one.
+   * One that is in doubt, or learns only that it has been replaced, claims no change, though it may
+   * have made one.
    */
   private static boolean isExact(Attempt attempt, List<Attempt> attempts) {
-    if (!(attempt.outcome instanceof Outcome.Written own) || attempt.write.restored()) {
+    if (!(attempt.outcome instanceof Outcome.Written own)
+        || attempt.write.restored()
+        || own.inDoubt()) {
       return false;
     }
     boolean alone =

@@ -75,6 +75,8 @@ final class History {
   Attempt begin(Write write, long moment, int placeInRequest) {
     attempts.add(new Attempt(write, moment, placeInRequest, floor));
     attempts.getLast().ranWhileAwaitingCopies = awaitingCopies;
+    attempts.getLast().routed =
+        write.routing() != null || attempts.stream().anyMatch(it -> it.routed && it.acknowledged());
     return attempts.getLast();
   }
 
@@ -225,7 +227,8 @@ final class History {
     }
     if (attempts.stream().noneMatch(earlier -> earlier.isMergedInto(attempt))
         && bases.stream().noneMatch(seen -> seen.head().live() == written.wasLive())
-        && !(written.wasLive() && hasUnseenRival(attempt))) {
+        && !(written.wasLive() && hasUnseenRival(attempt))
+        && !written.inDoubt()) {
       throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
     }
     raiseFloor(version, attempt.started);

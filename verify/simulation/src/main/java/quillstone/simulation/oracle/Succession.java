@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
@@ -35,8 +36,7 @@ final class Succession {
   }
 
   static boolean mayFollow(Write write, Head head) {
-    String routing = head.live() ? head.version().routing() : null;
-    if (routing != null && write.routing() != null && !routing.equals(write.routing())) {
+    if (head.live() && isAnothers(head.version(), write)) {
       return false;
     }
     long held = head.version().external();
@@ -49,6 +49,15 @@ final class Succession {
       case Condition.Absent() -> !head.live();
       case Condition.Unchanged(long seqNo, _) -> head.live() && head.version().seqNo() == seqNo;
     };
+  }
+
+  private static boolean isAnothers(Version document, Write write) {
+    if (write.routing() == null) {
+      return write.action() == Action.PUT && document.routing() != null;
+    }
+    return document.routing() == null
+        ? document.unrouted()
+        : !document.routing().equals(write.routing());
   }
 
   void shown(Head head, long began) {
@@ -80,12 +89,14 @@ final class Succession {
         }
         for (Attempt attempt : attempts) {
           if (attempt.version != null && attempt.version.writeId() == version.writeId()) {
-            // A routing protects only a document whose put was acknowledged.
+            // Of a run that became one version, the first write is the one that followed another.
             Write write =
-                isAcknowledged(previous, attempts)
-                    ? attempt.write
-                    : attempt.write.withRouting(null);
-            if (write.isExclusive() || write.routing() != null) {
+                attempts.stream()
+                    .filter(it -> it.isMergedInto(attempt))
+                    .findFirst()
+                    .orElse(attempt)
+                    .write;
+            if (write.isExclusive() || write.routing() != null || version.isByBallot()) {
               checkStep(previous, write, version);
             }
           }
@@ -93,15 +104,6 @@ final class Succession {
       }
       previous = version;
     }
-  }
-
-  private static boolean isAcknowledged(Version version, List<Attempt> attempts) {
-    return attempts.stream()
-        .anyMatch(
-            it ->
-                it.acknowledged()
-                    && it.version != null
-                    && it.version.writeId() == version.writeId());
   }
 
   /**
