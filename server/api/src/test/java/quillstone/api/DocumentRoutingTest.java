@@ -1,5 +1,6 @@
 package quillstone.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.RawClient.Reply;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
 
 /** A routing is stored with its document, and keeps the requests of any other away from it. */
 class DocumentRoutingTest {
@@ -101,8 +104,23 @@ class DocumentRoutingTest {
   }
 
   @Test
-  void aDocumentWithNoneAnswersToAnyUntilItIsGivenOne() throws IOException {
+  void aNewDocumentWithNoneAnswersToNone() throws IOException {
     client.call("PUT /archive/_doc/2?routing=", "{}");
+    client.call("POST /archive/_update/2", "{'doc':{'n':1}}");
+
+    assertThat(client.call("GET /archive/_doc/2?routing=a").status()).isEqualTo(404);
+    assertThat(client.call("PUT /archive/_doc/2?routing=a", "{}").status()).isEqualTo(409);
+    assertThat(client.call("POST /archive/_update/2?routing=a", "{'doc':{}}").status())
+        .isEqualTo(409);
+    assertThat(client.call("DELETE /archive/_doc/2?routing=a").status()).isEqualTo(409);
+    assertThat(client.call("PUT /archive/_doc/2", "{}").status()).isEqualTo(200);
+  }
+
+  @Test
+  void anEarlierReleasesAnswersToAnyUntilItIsGivenOne() throws IOException {
+    Write earlier = new Write(Action.PUT, "2", 0, "{}".getBytes(UTF_8)).forAnyRouting(true);
+    served.collection.write(List.of(earlier), Long.MAX_VALUE).join();
+    client.call("POST /archive/_update/2", "{'doc':{'n':1}}");
 
     Reply got = client.call("GET /archive/_doc/2?routing=a");
 
@@ -110,6 +128,17 @@ class DocumentRoutingTest {
     assertThat(got.body()).doesNotContain("_routing");
     assertThat(client.call("PUT /archive/_doc/2?routing=a", "{}").status()).isEqualTo(200);
     assertThat(client.call("PUT /archive/_doc/2?routing=b", "{}").status()).isEqualTo(409);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, 1", "'', 1", "b, 0"})
+  void aLikedDocumentOfAnotherRoutingIsAbsent(String routing, int hits) throws IOException {
+    client.call("PUT /archive/_doc/2", "{'title':'first'}");
+    String search =
+        "{'query':{'more_like_this':{'fields':['title'],'min_term_freq':1,'min_doc_freq':1,'like':{'_id':'1','routing':'%s'}}}}"
+            .formatted(routing);
+
+    assertThat(client.call("POST /archive/_search", search).at("/hits/hits")).hasSize(hits);
   }
 
   @Test

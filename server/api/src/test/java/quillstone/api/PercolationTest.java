@@ -389,6 +389,24 @@ class PercolationTest {
   }
 
   @Test
+  void aStoredDocumentOfAnotherRoutingIsAbsent() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", "{'query': {'match': {'body': 'lease'}}}"));
+      ok(alerts.call("PUT /archive/_doc/2?routing=north", "{'body': 'lease'}"));
+      ok(alerts.call("PUT /archive/_doc/3", "{'body': 'lease'}"));
+      String clause =
+          "{'percolate': {'field': 'query', 'index': 'archive', 'id': '%d', 'routing': '%s'}}";
+
+      assertThat(alerts.hits(clause.formatted(2, "north"))).containsExactly(1);
+      assertThat(alerts.hits(clause.formatted(2, ""))).containsExactly(1);
+      for (int id : List.of(2, 3)) {
+        String search = "{'query': " + clause.formatted(id, "south") + "}";
+        assertThat(alerts.call("POST /archive/_search", search).status()).isEqualTo(404);
+      }
+    }
+  }
+
+  @Test
   void aSearchWithNoValueInItGainsTheFieldOfItsTemplate() {
     Mapping mapping =
         MappingJson.parse(

@@ -149,7 +149,8 @@ final class HitFetcher {
         snippets,
         stamped || !withText ? stored.version().latestStamp() : null,
         revisions && withText ? Condition.Unchanged.since(stored.version()) : null,
-        withText ? stored.version().routing() : null);
+        withText ? stored.version().routing() : null,
+        revisions && withText && stored.version().unrouted());
   }
 
   /** It stays charged. While it is unpacked, its packed form is held too. */

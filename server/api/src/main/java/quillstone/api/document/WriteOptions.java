@@ -32,24 +32,12 @@ final class WriteOptions {
     // An update tries again for as long as it has time.
     var _ = action.count("retry_on_conflict", 0, Integer.MAX_VALUE);
     checkShared(action);
-    return routing(action, validRouting(action.text("_routing"), urlRouting));
+    return routing(action, Names.routing(action.text("_routing"), urlRouting));
   }
 
-  /** The routing that a URL or an item names. An empty one is none, as in OpenSearch. */
+  /** The routing that a URL or an item names. */
   static @Nullable String routing(Values options, @Nullable String otherwise) {
-    return validRouting(options.text("routing"), otherwise);
-  }
-
-  private static @Nullable String validRouting(
-      @Nullable String routing, @Nullable String otherwise) {
-    if (routing == null || routing.isEmpty()) {
-      return otherwise;
-    }
-    if (!Names.isId(routing)) {
-      throw ApiException.badRequest(
-          "a routing must be valid Unicode of at most " + Names.ID_BYTES + " bytes");
-    }
-    return routing;
+    return Names.routing(options.text("routing"), otherwise);
   }
 
   static void requireAbsent(Values options, List<String> names) {

@@ -41,6 +41,18 @@ public final class Names {
     return id;
   }
 
+  /** The routing that a request names. An empty one is none, as in OpenSearch. */
+  public static @Nullable String routing(@Nullable String named, @Nullable String otherwise) {
+    if (named == null || named.isEmpty()) {
+      return otherwise;
+    }
+    if (!isId(named)) {
+      throw ApiException.badRequest(
+          "a routing must be valid Unicode of at most " + ID_BYTES + " bytes");
+    }
+    return named;
+  }
+
   private static ApiException invalid(String problem) {
     return new ApiException(400, "action_request_validation_exception", problem);
   }

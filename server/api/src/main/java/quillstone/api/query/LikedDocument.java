@@ -9,22 +9,29 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Version;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.SourceParser;
+import quillstone.model.search.Hit;
 
 /** A stored document that {@link MoreLikeThis} names. Owned by one thread at a time. */
 public final class LikedDocument {
   private final Mapping mapping;
+  private final @Nullable String routing;
+  private final boolean unrouted;
   private final Map<String, List<String>> values = new HashMap<>();
   private final Map<String, Map<String, Integer>> frequencies = new HashMap<>();
 
-  public LikedDocument(Mapping mapping, byte[] source) {
+  public LikedDocument(Mapping mapping, Hit hit) {
     this.mapping = mapping;
+    this.routing = hit.routing();
+    this.unrouted = hit.unrouted();
     new SourceParser(mapping, field -> field.type().isTextual())
         .parseStored(
-            source,
+            hit.source(),
             new SourceParser.Sink() {
               @Override
               public void text(Field field, String value) {
@@ -34,6 +41,10 @@ public final class LikedDocument {
               @Override
               public void number(Field field, long value) {}
             });
+  }
+
+  boolean answersTo(@Nullable String named) {
+    return Version.answersTo(named, routing, unrouted);
   }
 
   /** How often one of its fields has each term, in order of the terms. */

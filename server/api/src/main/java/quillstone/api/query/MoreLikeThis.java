@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
@@ -77,11 +78,11 @@ final class MoreLikeThis {
       Options item = Options.of(key, node);
       String index = item.text("_index");
       var _ = item.text("_id");
-      var _ = item.text("routing");
+      String routing = Names.routing(item.text("routing"), null);
       item.finish();
       examples.ids.add(item.required("_id"));
       LikedDocument found = source.document(index, examples.ids.getLast());
-      if (found != null) {
+      if (found != null && found.answersTo(routing)) {
         examples.documents.add(found);
       }
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
@@ -26,7 +27,7 @@ public record Percolate(
   private static final int MAX_DOCUMENTS = 1000;
 
   /** A document of some index. */
-  public record Stored(String index, String id) {}
+  public record Stored(String index, String id, @Nullable String routing) {}
 
   static Percolate parse(Mapping mapping, JsonNode node, Options body) {
     String fieldName = body.required("field");
@@ -41,8 +42,12 @@ public record Percolate(
           "[percolate] takes one of [document], [documents], or [index] with [id]");
     }
     List<JsonNode> documents = body.nodes(body.node("document") == null ? "documents" : "document");
+    String routing = Names.routing(body.text("routing"), null);
+    var _ = body.text("preference");
     Stored stored =
-        body.node("id") == null ? null : new Stored(body.required("index"), body.required("id"));
+        body.node("id") == null
+            ? null
+            : new Stored(body.required("index"), body.required("id"), routing);
     if (stored == null
         && (documents.isEmpty()
             || documents.size() > MAX_DOCUMENTS
@@ -50,7 +55,6 @@ public record Percolate(
       throw ApiException.badRequest(
           "[percolate] takes from 1 to " + MAX_DOCUMENTS + " documents, each a JSON object");
     }
-    List.of("routing", "preference").forEach(body::text);
     return new Percolate(
         node, field, body.text("name", fieldName), body.text("_name"), documents, stored);
   }

@@ -94,7 +94,15 @@ final class LikenessRounds {
     Query shown =
         new QueryParser(index.spec().mapping(), System.currentTimeMillis())
             .limited(new Query.Ids(List.copyOf(lookup.ids)), index.filter());
-    var search = new Search(shown, lookup.ids.size(), List.of(), null, 0, List.of(), Fetch.SOURCE);
+    var search =
+        new Search(
+            shown,
+            lookup.ids.size(),
+            List.of(),
+            null,
+            0,
+            List.of(),
+            Fetch.SOURCE.withRevisions(true));
     return new Question(index, search, found -> keepDocuments(lookup, found));
   }
 
@@ -114,8 +122,7 @@ final class LikenessRounds {
             "too many large documents are being read: send fewer at once");
       }
       sourceBytes += bytes;
-      lookup.documents.put(
-          hit.id(), new LikedDocument(lookup.index.spec().mapping(), hit.source()));
+      lookup.documents.put(hit.id(), new LikedDocument(lookup.index.spec().mapping(), hit));
     }
   }
 

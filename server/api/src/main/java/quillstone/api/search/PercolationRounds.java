@@ -114,14 +114,19 @@ final class PercolationRounds {
       return onWorker(attempts);
     }
     Index source = lookups.single(stored.index());
-    Search read = Search.top(shownBy(source, new Query.Ids(List.of(stored.id()))), 1, Fetch.SOURCE);
+    Search read =
+        Search.top(
+            shownBy(source, new Query.Ids(List.of(stored.id()))),
+            1,
+            Fetch.SOURCE.withRevisions(true));
     return ask(
         source,
         read,
         /* quarters= */ 2,
         found -> {
-          if (found.ranked().hits().isEmpty()) {
-            throw found.coverage().partial()
+          List<Hit> hits = found.ranked().hits();
+          if (hits.isEmpty() || !hits.getFirst().answersTo(stored.routing())) {
+            throw hits.isEmpty() && found.coverage().partial()
                 ? new ApiException(
                     503,
                     "search_phase_execution_exception",
@@ -132,7 +137,7 @@ final class PercolationRounds {
                     "[%s] has no document [%s] to percolate"
                         .formatted(stored.index(), stored.id()));
           }
-          each.addStored(found.ranked().hits().getFirst());
+          each.addStored(hits.getFirst());
           return attempts.get();
         });
   }

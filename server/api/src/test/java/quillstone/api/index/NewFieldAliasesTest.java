@@ -188,8 +188,7 @@ class NewFieldAliasesTest {
     @Override
     public CompletableFuture<Levelling> levelAll(long timeoutNanos) {
       if (reachable && stranded) {
-        found =
-            List.of(new Hit(0, "late", 1, 1, List.of(), SEALED.body(), Map.of(), null, null, null));
+        found = List.of(new Hit(0, "late", 1, 1, List.of(), SEALED.body(), Map.of()));
       }
       return completedFuture(new Levelling(List.of(), /* complete= */ reachable));
     }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.wire.Added;
 
 /**
@@ -17,6 +18,7 @@ import quillstone.model.wire.Added;
  * @param stamp that of its version, where a hit and its text are sent apart, and otherwise null
  * @param revision comes with the text, if it was asked for
  * @param routing comes with the text too, if the document has one
+ * @param unrouted comes with the revision. See {@link Version#unrouted}
  */
 public record Hit(
     int shard,
@@ -28,7 +30,8 @@ public record Hit(
     Map<String, List<String>> highlights,
     @Nullable Stamp stamp,
     @Added(1) Condition.@Nullable Unchanged revision,
-    @Added(2) @Nullable String routing) {
+    @Added(2) @Nullable String routing,
+    @Added(3) boolean unrouted) {
   public Hit(
       int shard,
       String id,
@@ -37,7 +40,12 @@ public record Hit(
       List<Value> sortValues,
       byte[] source,
       Map<String, List<String>> highlights) {
-    this(shard, id, version, score, sortValues, source, highlights, null, null, null);
+    this(shard, id, version, score, sortValues, source, highlights, null, null, null, false);
+  }
+
+  /** Whether a read with that routing may have it. It must have its revision. */
+  public boolean answersTo(@Nullable String named) {
+    return Version.answersTo(named, routing, unrouted);
   }
 
   /** Only stamps can tell, since several writes may have one {@code version}. */
@@ -47,11 +55,22 @@ public record Hit(
 
   Hit inShard(int other) {
     return new Hit(
-        other, id, version, score, sortValues, source, highlights, stamp, revision, routing);
+        other,
+        id,
+        version,
+        score,
+        sortValues,
+        source,
+        highlights,
+        stamp,
+        revision,
+        routing,
+        unrouted);
   }
 
   public Hit withHighlights(Map<String, List<String>> others) {
-    return new Hit(shard, id, version, score, sortValues, source, others, stamp, revision, routing);
+    return new Hit(
+        shard, id, version, score, sortValues, source, others, stamp, revision, routing, unrouted);
   }
 
   public boolean awaitsText() {
@@ -70,7 +89,8 @@ public record Hit(
         other.highlights,
         null,
         other.revision,
-        other.routing);
+        other.routing,
+        other.unrouted);
   }
 
   /** About the length of its source, snippets and sort values. */

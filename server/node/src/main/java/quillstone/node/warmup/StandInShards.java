@@ -121,6 +121,7 @@ final class StandInShards implements Prover, ShardSearcher {
             : Map.of("body", List.of("a <em>sealed</em> record")),
         shard < search.fetch().firstHits() ? null : STAMP,
         null,
-        null);
+        null,
+        false);
   }
 }

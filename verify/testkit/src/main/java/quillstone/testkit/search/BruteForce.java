@@ -240,7 +240,8 @@ public final class BruteForce {
             Map.of(),
             hit.stamp(),
             null,
-            null);
+            null,
+            false);
   }
 
   /** The hits are in the order of the keys. */
@@ -284,7 +285,8 @@ public final class BruteForce {
         Map.of(),
         change.version().latestStamp(),
         fetch.revisions() ? Condition.Unchanged.since(change.version()) : null,
-        change.version().routing());
+        change.version().routing(),
+        fetch.revisions() && change.version().unrouted());
   }
 
   private Value sortValue(SortKey key, ParsedDocument document, float score) {
