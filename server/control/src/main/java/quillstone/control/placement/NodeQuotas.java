@@ -6,8 +6,6 @@ import static quillstone.control.shards.Group.REPLICAS;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongBiFunction;
-import java.util.function.ToLongFunction;
 import quillstone.control.ControlSettings;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
@@ -19,12 +17,11 @@ import quillstone.model.cluster.Role;
 
 /** Which nodes should hold replicas, and how many each. */
 final class NodeQuotas {
-  /** Giving a move up throws away what it has copied, so a short cut is sat out. */
-  private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(20);
+  /** Giving a move up throws away what it has copied, so a short cut or stall is sat out. */
+  private static final long HINDERED_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final Map<NodeId, Enrolment> roster;
-  private final ToLongFunction<NodeId> silentNanos;
-  private final ToLongBiFunction<NodeId, NodeId> unansweredNanos;
+  private final NodeReports reports;
   private final ControlSettings settings;
   private final Map<NodeId, Integer> shares;
   private final List<NodeId> targets;
@@ -35,16 +32,14 @@ final class NodeQuotas {
 
   NodeQuotas(
       Ledger ledger,
-      ToLongFunction<NodeId> silentNanos,
-      ToLongBiFunction<NodeId, NodeId> unansweredNanos,
+      NodeReports reports,
       ControlSettings settings,
       PlacementSettings placement,
       int copysets) {
-    this.unansweredNanos = unansweredNanos;
     this.roster = ledger.roster();
-    this.silentNanos = silentNanos;
+    this.reports = reports;
     this.settings = settings;
-    absentees = new Absentees(ledger, silentNanos, this::isAlive, placement);
+    absentees = new Absentees(ledger, reports.silentNanos(), this::isAlive, placement);
     holders =
         roster.values().stream().map(Enrolment::member).filter(m -> shouldHold(m.id())).toList();
     shares =
@@ -74,7 +69,7 @@ final class NodeQuotas {
   }
 
   boolean isSilentFor(NodeId node, long nanos) {
-    return silentNanos.applyAsLong(node) >= nanos;
+    return reports.silentNanos().applyAsLong(node) >= nanos;
   }
 
   boolean shouldHold(NodeId node) {
@@ -86,18 +81,38 @@ final class NodeQuotas {
     return seat.serving() && runsReplicas(seat.node());
   }
 
-  /** A node that has lost the data role keeps its seats as they were, and does nothing for them. */
+  /**
+   * A node that has lost the data role, or its disk, keeps its seats as they were, and does nothing
+   * for them.
+   */
   boolean runsReplicas(NodeId node) {
     Enrolment enrolment = roster.get(node);
-    return isAlive(node) && enrolment != null && enrolment.member().has(Role.DATA);
+    return isAlive(node)
+        && !hasFailedDisk(node)
+        && enrolment != null
+        && enrolment.member().has(Role.DATA);
   }
 
-  /** Whether the target has long had no answer from any member that it could copy the seat from. */
-  boolean isCutOff(NodeId target, Group group, NodeId from) {
+  private boolean hasFailedDisk(NodeId node) {
+    return reports.failingNanos().applyAsLong(node) >= HINDERED_NANOS;
+  }
+
+  boolean isFull(NodeId node) {
+    return reports.isFull().test(node);
+  }
+
+  /**
+   * Whether the target's disk has long taken no write, or it has long had no answer from any member
+   * that it could copy the seat from.
+   */
+  boolean cannotCopy(NodeId target, Group group, NodeId from) {
+    if (hasFailedDisk(target)) {
+      return true;
+    }
     boolean hasSource = false;
     for (Seat seat : group.seats()) {
       if (!seat.node().equals(from) && serves(seat)) {
-        if (unansweredNanos.applyAsLong(target, seat.node()) < CUT_OFF_NANOS) {
+        if (reports.unansweredNanos().applyAsLong(target, seat.node()) < HINDERED_NANOS) {
           return false;
         }
         hasSource = true;

@@ -32,7 +32,7 @@ final class PlannedPlacement {
         if (census.isAlive(move.to()) && group.seats().stream().anyMatch(census::serves)) {
           occupy(group.members(), move.to());
         }
-      } else if (handover != null && census.isAlive(handover.successor())) {
+      } else if (handover != null && census.runsReplicas(handover.successor())) {
         List<NodeId> before = replaced(group.members(), handover.successor(), handover.former());
         if (before.stream().filter(census::isAlive).count() >= Group.MAJORITY) {
           occupy(group.members(), handover.successor());

@@ -13,9 +13,6 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.ToLongBiFunction;
-import java.util.function.ToLongFunction;
 import quillstone.control.ControlSettings;
 import quillstone.control.Founding;
 import quillstone.control.shards.Group;
@@ -23,7 +20,6 @@ import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.control.shards.ShardCommand.CancelMove;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
-import quillstone.control.status.Vitals;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -90,21 +86,14 @@ public final class Planner {
   /**
    * Plans one round.
    *
-   * @param unansweredNanos for how long a node has said that a peer does not answer it
    * @param copysets how many a node should be in, as {@link Founding} has it
    */
   public static Plan plan(
-      Ledger ledger,
-      ToLongFunction<NodeId> silentNanos,
-      ToLongBiFunction<NodeId, NodeId> unansweredNanos,
-      Function<NodeId, Vitals> vitals,
-      ControlSettings settings,
-      int copysets) {
+      Ledger ledger, NodeReports reports, ControlSettings settings, int copysets) {
     List<Group> groups = ledger.groups().list();
     var placement = PlacementSettings.of(ledger.settings(), settings);
-    var census =
-        new NodeQuotas(ledger, silentNanos, unansweredNanos, settings, placement, copysets);
-    var planner = new Planner(ledger, census, new DiskRoom(groups, vitals), placement);
+    var census = new NodeQuotas(ledger, reports, settings, placement, copysets);
+    var planner = new Planner(ledger, census, new DiskRoom(groups, reports.vitals()), placement);
     groups.forEach(planner::cancelIfHopeless);
     groups.forEach(planner::rebuild);
     groups.forEach(planner::drain);
@@ -146,15 +135,23 @@ public final class Planner {
     boolean holdsUpARepair = !toRebuild(group).isEmpty() && !toRebuild(group).contains(move.from());
     boolean isWaitedForAgain =
         absentees.isOverdue(move.from()) && census.shouldHold(move.from()) && !isLastCopy(group);
+    boolean hasFilledUp =
+        census.isFull(move.to())
+            && disks.replicasThatFit(group, move.to()) == 0
+            && !isLastCopy(group);
     if (targetIsGone
+        || hasFilledUp
         || holdsUpARepair
         || isWaitedForAgain
-        || census.isCutOff(move.to(), group, move.from())) {
+        || census.cannotCopy(move.to(), group, move.from())) {
       commands.add(new Command.OnShards(new CancelMove(group.shards())));
     }
   }
 
-  /** Whether it is lost, has lost the data role, or is away and being drained. */
+  /**
+   * Whether it is lost, has lost the data role, or is being drained while it is away or its disk
+   * fails.
+   */
   private boolean needsRebuilding(NodeId node) {
     return !census.shouldHold(node) && !census.runsReplicas(node);
   }
@@ -219,7 +216,7 @@ public final class Planner {
             .thenComparingInt(this::room);
     List<NodeId> reached =
         census.targets().stream()
-            .filter(n -> !members.contains(n) && !census.isCutOff(n, group, from))
+            .filter(n -> !members.contains(n) && !census.cannotCopy(n, group, from))
             .toList();
     NodeId to =
         reached.stream()
@@ -274,7 +271,7 @@ public final class Planner {
             .thenComparingInt(offer -> excess(offer.donor));
     offers.stream()
         .filter(offer -> worthMoving(offer, to) > 0 && keepsItsRacks(offer, to))
-        .filter(offer -> !census.isCutOff(to, offer.group, offer.donor))
+        .filter(offer -> !census.cannotCopy(to, offer.group, offer.donor))
         .filter(offer -> disks.replicasThatFit(offer.group, to) > 0)
         .max(preference)
         .filter(offer -> isWhole(offer.group) && isFree(offer.group) && picture.canReceive(to))
@@ -325,7 +322,7 @@ public final class Planner {
   private boolean allows(Group group, BeginMove move) {
     return !group.shards().intersects(move.shards())
         || (!absentees.isHeld(move.to())
-            && !census.isCutOff(move.to(), group, move.from())
+            && !census.cannotCopy(move.to(), group, move.from())
             && disks.replicasThatFit(group, move.to()) >= move.shards().size());
   }
 

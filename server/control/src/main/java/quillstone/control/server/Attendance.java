@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
+import quillstone.control.placement.NodeReports;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
@@ -48,6 +49,9 @@ public final class Attendance {
     /** The first roll since which it has been unfit to vote, or -1 if it is fit. */
     final long unfitSinceRoll;
 
+    /** The same for its disk. */
+    final long failingSinceRoll;
+
     Position known;
 
     /** Where this controller stood at this heartbeat, and at the one before. */
@@ -76,12 +80,14 @@ public final class Attendance {
       hasKeptState = heartbeat.kept() != null;
       known = heartbeat.known();
       heardAtRoll = roll;
-      if (fitness.letsVote(member)) {
-        unfitSinceRoll = -1;
-      } else {
-        boolean wasUnfit = earlier != null && earlier.unfitSinceRoll >= 0;
-        unfitSinceRoll = earlier != null && wasUnfit ? earlier.unfitSinceRoll : roll;
-      }
+      unfitSinceRoll =
+          since(!fitness.letsVote(member), earlier == null ? -1 : earlier.unfitSinceRoll, roll);
+      failingSinceRoll =
+          since(fitness.diskFails(), earlier == null ? -1 : earlier.failingSinceRoll, roll);
+    }
+
+    private static long since(boolean holds, long earlierRoll, long roll) {
+      return !holds ? -1 : earlierRoll >= 0 ? earlierRoll : roll;
     }
   }
 
@@ -177,6 +183,23 @@ public final class Attendance {
     Attendee attendee = attendees.get(node);
     return (roll - (attendee == null ? listeningSinceRoll : attendee.heardAtRoll))
         * settings.heartbeatNanos();
+  }
+
+  NodeReports reports() {
+    return new NodeReports(
+        this::silentNanos, this::unansweredNanos, this::failingNanos, this::isFull, this::vitalsOf);
+  }
+
+  private long failingNanos(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee == null || attendee.failingSinceRoll < 0
+        ? 0
+        : (roll - attendee.failingSinceRoll) * settings.heartbeatNanos();
+  }
+
+  private boolean isFull(NodeId node) {
+    Attendee attendee = attendees.get(node);
+    return attendee != null && attendee.fitness.diskFull();
   }
 
   /** For how long the node has said that the peer does not answer it, or 0. */

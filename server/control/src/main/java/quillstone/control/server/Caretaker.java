@@ -119,13 +119,7 @@ public final class Caretaker {
       progress.note(0, loop.nanos());
     } else if (busy || ticksLed % IDLE_TICKS == 0) {
       Planner.Plan plan =
-          Planner.plan(
-              ledger,
-              attendance::silentNanos,
-              attendance::unansweredNanos,
-              attendance::vitalsOf,
-              settings,
-              founding.copysetsPerNode());
+          Planner.plan(ledger, attendance.reports(), settings, founding.copysetsPerNode());
       for (Command command : plan.commands()) {
         LOG.info("Planned: {}", command);
         propose.accept(command);

@@ -30,6 +30,7 @@ final class PlannedCluster {
   private final Map<NodeId, Long> silentNanos = new HashMap<>();
   private final Map<NodeId, Long> boots = new HashMap<>();
   private final Map<NodeId, Long> cutOffNanos = new HashMap<>();
+  private final Map<NodeId, Long> failingNanos = new HashMap<>();
   private final Map<NodeId, Integer> capacities = new HashMap<>();
   private final int copysets;
   private Ledger ledger;
@@ -66,6 +67,10 @@ final class PlannedCluster {
   /** The node reaches the controllers, and no peer. */
   void setCutOff(NodeId node, long nanos) {
     cutOffNanos.put(node, nanos);
+  }
+
+  void setFailing(NodeId node, long nanos) {
+    failingNanos.put(node, nanos);
   }
 
   void setHeard(NodeId node) {
@@ -113,9 +118,12 @@ final class PlannedCluster {
   Planner.Plan plan() {
     return Planner.plan(
         ledger,
-        node -> silentNanos.getOrDefault(node, 0L),
-        (node, _) -> cutOffNanos.getOrDefault(node, 0L),
-        this::vitalsOf,
+        new NodeReports(
+            node -> silentNanos.getOrDefault(node, 0L),
+            (node, _) -> cutOffNanos.getOrDefault(node, 0L),
+            node -> failingNanos.getOrDefault(node, 0L),
+            node -> vitalsOf(node).roomBytes() < 0,
+            this::vitalsOf),
         SETTINGS,
         copysets);
   }

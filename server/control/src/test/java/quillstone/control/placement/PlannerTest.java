@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.Founding;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
@@ -83,6 +84,44 @@ class PlannerTest {
     cluster.setCutOff(node(4), 0);
     cluster.settle();
     assertThat(cluster.load(node(4))).as("once its links are mended").isEqualTo(6);
+  }
+
+  @ParameterizedTest(name = "full: {0}")
+  @ValueSource(booleans = {false, true})
+  void andFromOneWhoseDiskFailsOrFillsUp(boolean full) {
+    var cluster = new PlannedCluster(6, dataNodes(3, 3));
+    cluster.add(member(4, 1, Role.DATA));
+    cluster.lose(node(1));
+    cluster.plan().commands().forEach(cluster::apply);
+    cluster.add(member(5, 2, Role.DATA));
+    cluster.setFailing(node(4), 1);
+    assertThat(cluster.plan().commands()).as("a short stall").isEmpty();
+
+    if (full) {
+      cluster.setCapacity(node(4), -1);
+    } else {
+      cluster.setFailing(node(4), Long.MAX_VALUE);
+    }
+    cluster.plan().commands().forEach(cluster::apply);
+    cluster.settle();
+
+    assertThat(cluster.load(node(4))).isZero();
+    assertThat(cluster.load(node(5))).isEqualTo(6);
+  }
+
+  @Test
+  void aNewcomerWhoseDiskFailsBeforeItServesCanBeDrained() {
+    var cluster = new PlannedCluster(6, dataNodes(3, 3));
+    cluster.add(member(4, 1, Role.DATA));
+    cluster.seat(ShardSet.range(0, 6), node(1), node(4));
+    cluster.setFailing(node(4), Long.MAX_VALUE);
+
+    cluster.apply(new Command.Drain(node(4), true));
+
+    assertThat(cluster.plan().commands())
+        .contains(
+            new Command.OnShards(
+                new ShardCommand.BeginMove(ShardSet.range(0, 6), node(4), node(1))));
   }
 
   @Test
