@@ -25,6 +25,8 @@ A change of the catalog waits for two members of a group of the state after it. 
 
 A wrong guess: that the catalog changes only when a client says so. In 3 of the first 24 seeds of `RandomLossesTest`, one node's file had an index that was still opening. The controllers took it and opened the index, and then refused the next node for having opened it too. The digest now leaves out how far a lineage has settled.
 
+Shard numbers skip a range for each loss, but a second loss from one copy does not know of the first unless a node tells of it in time. An index that was given up could then have the numbers of a new one, and its folder would be merged into that. So such a node can join only on an empty folder.
+
 ## What it does not cover
 
 - Until a late node starts, nobody can know of its index. Clients get 404, and may create the name again, after which the node is refused.

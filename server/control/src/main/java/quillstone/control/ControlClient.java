@@ -18,6 +18,7 @@ import quillstone.control.Controllers.MarksRead;
 import quillstone.control.Controllers.Receipt;
 import quillstone.control.client.CatalogFence;
 import quillstone.control.client.CatalogFile;
+import quillstone.control.client.EraGate;
 import quillstone.control.client.Inspections;
 import quillstone.control.client.Link;
 import quillstone.control.client.LocalCopy;
@@ -25,7 +26,6 @@ import quillstone.control.client.MemoryFile;
 import quillstone.control.client.Presence;
 import quillstone.control.client.Reads;
 import quillstone.control.client.Submissions;
-import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
@@ -72,6 +72,7 @@ public final class ControlClient implements Controllers {
   private final CatalogFile catalogFile;
   private final CatalogFence fence;
   private final LocalCopy copy;
+  private final EraGate gate;
   private final Reads reads;
   private final Submissions submissions;
   private final Inspections inspections;
@@ -109,6 +110,7 @@ public final class ControlClient implements Controllers {
     copy = new LocalCopy(self, link);
     reads = new Reads(loop, link, copy, settings);
     catalogFile = new CatalogFile(loop, disk);
+    gate = new EraGate(memory, copy, catalogFile);
     fence = new CatalogFence(loop, network, link, copy, catalogFile, settings);
     submissions = new Submissions(loop, link, copy, settings);
     inspections = new Inspections(loop, link, settings);
@@ -491,29 +493,15 @@ public final class ControlClient implements Controllers {
   }
 
   private void receive(NodeId from, Reply reply) {
-    Memory asOf = asOf(reply);
-    Memory own = memory.latest(copy.memory());
-    if (asOf != null && asOf.cluster() == own.cluster()) {
-      if (asOf.position().era() < own.position().era()) {
-        // Invariant: nothing counts that comes from controllers whose loss was accepted.
-        if (reply instanceof Reply.Referral) {
-          link.to(from, heartbeat()); // It shows them the later era, and they stand down.
-        }
-        return;
-      }
-      if (asOf.position().era() > own.position().era()) {
-        memory.note(asOf);
-      }
+    EraGate.Verdict verdict = gate.judge(reply);
+    if (verdict == EraGate.Verdict.OUTLIVED && reply instanceof Reply.Referral) {
+      link.to(from, heartbeat()); // It shows them the later era, and they stand down.
     }
-    Delta delta = deltaOf(reply);
-    boolean atOdds = delta != null && copy.isAtOddsWith(delta);
-    if (!voided
-        && ((asOf != null && copy.isVoidedBy(asOf))
-            || (delta != null && atOdds && !copy.hasLeft(delta)))) {
+    if (verdict == EraGate.Verdict.VOIDS && !voided) {
       voided = true;
       stopAfterLoss(loop.nanos());
     }
-    if (voided || atOdds || (delta != null && !mayTake(delta))) {
+    if (verdict != EraGate.Verdict.TAKE || voided) {
       return;
     }
     switch (reply) {
@@ -534,39 +522,11 @@ public final class ControlClient implements Controllers {
         }
       }
     }
+    Delta delta = Reply.deltaOf(reply);
     if (delta != null && delta.catalog() != null) {
       keepCatalog();
     }
     reads.finishThoseReached();
-  }
-
-  /** A node's first state is written over its file, which may have the only word of an index. */
-  private boolean mayTake(Delta delta) {
-    return copy.memory().cluster() != 0 || catalogFile.isCoveredBy(delta);
-  }
-
-  /** Where the sender of a reply stands, if it says. */
-  private static @Nullable Memory asOf(Reply reply) {
-    if (reply instanceof Reply.Referral referral) {
-      return referral.asOf();
-    }
-    Delta delta = deltaOf(reply);
-    return delta == null ? null : new Memory(delta.cluster(), delta.position());
-  }
-
-  private static @Nullable Delta deltaOf(Reply reply) {
-    return switch (reply) {
-      case Reply.Update update -> update.delta();
-      case Reply.Reading reading -> reading.delta();
-      case Reply.Outcome outcome -> outcome.delta();
-      case Reply.Inspection _,
-          Reply.Foreign _,
-          Reply.Misconfigured _,
-          Reply.Outdated _,
-          Reply.Recall _,
-          Reply.Referral _ ->
-          null;
-    };
   }
 
   /**

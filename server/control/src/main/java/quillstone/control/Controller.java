@@ -195,7 +195,7 @@ public final class Controller {
       group.correctionsOf(ledger).forEach(proposals::add);
       referTheSilent(ledger);
     }
-    latecomers.tick(leading && inDoubt == null ? ledger : null);
+    latecomers.tick(leading && inDoubt == null ? ledger : null, publisher.position().era());
     succession.tick(leading && inDoubt == null ? ledger : null, group.voters());
     caretaker.tick(leading && inDoubt == null, ledger);
     loop.schedule(settings.heartbeatNanos(), this::tick);

@@ -175,6 +175,33 @@ class RandomLossesTest {
   }
 
   @Test
+  void butNotIfTheirFoldersCouldPassForThoseOfAnotherIndex() {
+    int copy = copyOf(FIRST);
+    lose(copy, /* leavesBehind= */ false);
+    assertWhole();
+    keepAway(OLD);
+    create("late");
+    keepAway(NEW);
+    lose(copy, /* leavesBehind= */ false);
+    bringBack(OLD);
+    until(() -> hasJoined(X) && OLD.stream().allMatch(script::serves));
+    told.clear();
+    create("since");
+    bringBack(NEW);
+    runFor(10 * SECONDS);
+
+    await(control(X).acceptLoss(Requester.INSIDE, 0, NEW, SECONDS));
+    runFor(10 * SECONDS);
+
+    assertThat(NEW).noneMatch(this::hasJoined);
+    assertThat(waits()).anyMatch(wait -> wait.contains("empty folder"));
+    NEW.forEach(script::crash);
+    NEW.forEach(node -> script.drive(node).wipe());
+    NEW.forEach(cluster::start);
+    assertWhole();
+  }
+
+  @Test
   void aShardThatHadMovedUnknownToItsFirstNodesIsMergedIn() {
     int copy = copyOf(FIRST);
     List<Runnable> oldDisks = new ArrayList<>();

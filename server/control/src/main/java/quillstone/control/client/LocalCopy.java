@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
-import quillstone.control.state.Ancestry;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Delta;
 import quillstone.model.cluster.Member;
@@ -89,19 +88,6 @@ public final class LocalCopy {
     return state != null
         && news.cluster() == memory.cluster()
         && news.position().era() > state().position().era();
-  }
-
-  /** Whether the delta is of another branch. Two losses from one copy may share their era. */
-  public boolean isAtOddsWith(Delta delta) {
-    return state != null
-        && delta.cluster() == memory.cluster()
-        && Ancestry.branchOf(delta.ancestry()) != Ancestry.branchOf(state().ancestry());
-  }
-
-  /** Whether this state's branch has gone on from the delta's. */
-  public boolean hasLeft(Delta delta) {
-    Ancestry own = state().ancestry();
-    return own != null && own.hasLeft(Ancestry.branchOf(delta.ancestry()));
   }
 
   private boolean fits(ClusterState held, Delta delta) {

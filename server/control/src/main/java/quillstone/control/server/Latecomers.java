@@ -55,6 +55,9 @@ public final class Latecomers {
   /** The refused whose definitions the operator has given up. */
   private final Set<NodeId> overruled = new HashSet<>();
 
+  /** The refused whose folders could pass for those of another index, so that they cannot join. */
+  private final Set<NodeId> clashing = new HashSet<>();
+
   private final Set<NodeId> lostForGood = new HashSet<>();
   private List<NodeId> awaited = List.of();
   private @Nullable KeptState recalled;
@@ -86,6 +89,7 @@ public final class Latecomers {
       waiting.remove(node);
       refused.remove(node);
       overruled.remove(node);
+      clashing.remove(node);
       return false;
     }
     if (!stored.equals(refused.get(node))) {
@@ -119,7 +123,7 @@ public final class Latecomers {
   }
 
   /** Call it once a heartbeat period, with null unless this controller leads. */
-  public void tick(@Nullable Ledger ledger) {
+  public void tick(@Nullable Ledger ledger, long era) {
     ticks++;
     awaited = List.of();
     Ancestry ancestry = ledger == null ? null : ledger.ancestry();
@@ -147,7 +151,7 @@ public final class Latecomers {
     underWay = stamp;
     quietUntilTick = ticks + ticksOfSilence;
     if (recalled != null && isRecalled(stamp)) {
-      judge(node, recalled, ledger, ancestry.basis());
+      judge(node, recalled, ledger, ancestry.basis(), era);
     } else {
       send.accept(node, new Reply.Recall());
     }
@@ -173,15 +177,21 @@ public final class Latecomers {
     return recalled != null && recalled.stamp().equals(stamp);
   }
 
-  private void judge(NodeId node, KeptState kept, Ledger ledger, Ancestry.Basis basis) {
+  private void judge(NodeId node, KeptState kept, Ledger ledger, Ancestry.Basis basis, long era) {
     Definitions theirs = kept.definitions();
     Definitions own = Definitions.of(ledger);
     long digest = theirs.digest();
-    if (overruled.contains(node) || digest == basis.digest() || digest == own.digest()) {
+    boolean clashes = theirs.mayShareNumbersWith(own, era);
+    if ((overruled.contains(node) && !clashes)
+        || digest == basis.digest()
+        || digest == own.digest()) {
       propose.accept(new Command.AdoptLate(kept, null));
     } else if (!kept.follows(basis.stamp())
         || !theirs.onlyAddTo(own)
         || own.digest() != basis.resultDigest()) {
+      if (clashes) {
+        clashing.add(node);
+      }
       LOG.warn(describeRefusal(List.of(node)));
       refused.put(node, kept.stamp());
       waiting.remove(node);
@@ -209,8 +219,13 @@ public final class Latecomers {
         || (awaited.isEmpty() && ticks - recalledAtTick > ticksOfSilence);
   }
 
-  private static String describeRefusal(List<NodeId> nodes) {
-    return "the catalog on %s has changes of indices that `accept-loss` left out, and that conflict with those in use, so no such node joins or overwrites it. To keep them, see docs/operations/overrides.md. To give them up, run `override accept-loss --without %s`, and start the node again"
-        .formatted(nodes, String.join(",", nodes.stream().map(NodeId::name).toList()));
+  private String describeRefusal(List<NodeId> nodes) {
+    String names = String.join(",", nodes.stream().map(NodeId::name).toList());
+    String remedy =
+        nodes.stream().anyMatch(clashing::contains)
+            ? "start each on an empty folder, since another index may have the same shard numbers. If one stays away, run `override accept-loss --without %s`"
+            : "run `override accept-loss --without %s`, and start the node again";
+    return "the catalog on %s has changes of indices that `accept-loss` left out, and that conflict with those in use, so no such node joins or overwrites it. To keep them, see docs/operations/overrides.md. To give them up, %s"
+        .formatted(nodes, remedy.formatted(names));
   }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import quillstone.control.log.Position;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.wire.Codec;
@@ -74,6 +75,24 @@ public record Definitions(
     var lineages = new HashSet<>(earlier.stream().map(CollectionEntry::lineage).toList());
     return added.stream()
         .noneMatch(it -> lineages.contains(it.lineage()) || namesOf(it).anyMatch(names::contains));
+  }
+
+  /**
+   * Whether these have a collection that the other's lack, with numbers that controllers in that
+   * era may give out too. They skip a range for each loss, but cannot count one that nobody told
+   * of.
+   */
+  public boolean mayShareNumbersWith(Definitions other, long era) {
+    return Position.lossesBetween(catalog.era(), era) == 0
+        && catalog.entries().stream()
+            .anyMatch(
+                it -> {
+                  CollectionEntry known = other.catalog.ownerOf(it.id());
+                  return known == null
+                      ? !other.catalog.dropped().contains(it.id())
+                      : known.createdMillis() != it.createdMillis()
+                          || !known.name().equals(it.name());
+                });
   }
 
   private static Stream<String> namesOf(CollectionEntry entry) {

@@ -17,6 +17,15 @@ import quillstone.model.wire.Tag;
 public sealed interface Reply {
   Protocol<Reply> PROTOCOL = new Protocol<>(2, Protocol.Traffic.CONTROL, Codec.of(Reply.class));
 
+  static @Nullable Delta deltaOf(Reply reply) {
+    return switch (reply) {
+      case Update update -> update.delta();
+      case Reading reading -> reading.delta();
+      case Outcome outcome -> outcome.delta();
+      case Inspection _, Foreign _, Misconfigured _, Outdated _, Recall _, Referral _ -> null;
+    };
+  }
+
   /** Answers a heartbeat, or brings news unasked. */
   @Tag(1)
   record Update(boolean fromLeader, Delta delta) implements Reply {}

@@ -177,12 +177,30 @@ public final class Overrides {
         && !nodes.isEmpty()) {
       cluster.running().stream()
           .filter(node -> isController(node.id()))
-          .forEach(
-              node -> {
-                var _ = node.control().acceptLoss(Requester.INSIDE, 0, nodes, SECONDS);
-              });
+          .forEach(controller -> giveUp(nodes, controller));
     }
     world.after(SECONDS, this::giveUpRefusedCatalogs);
+  }
+
+  /** The status may ask for an empty folder instead. */
+  private void giveUp(List<NodeId> nodes, SimNode controller) {
+    var _ =
+        controller
+            .control()
+            .status(SECONDS)
+            .thenAccept(status -> world.after(0, () -> emptyIfAsked(nodes, status.waits())));
+    var _ = controller.control().acceptLoss(Requester.INSIDE, 0, nodes, SECONDS);
+  }
+
+  private void emptyIfAsked(List<NodeId> nodes, List<String> waits) {
+    for (NodeId node : nodes) {
+      String advice = "the catalog on \\[[^]]*\\b" + node + "\\b.*empty folder.*";
+      if (cluster.keptFromJoining().contains(node)
+          && waits.stream().anyMatch(wait -> wait.matches(advice))) {
+        var _ = disks.takeOut(node);
+        cluster.start(node);
+      }
+    }
   }
 
   /** Overrides each group that has had no majority, and no change, since the last look. */
