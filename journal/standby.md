@@ -12,7 +12,7 @@ A *standby* is one more member of a lineage, in another cluster. Each step is on
 | --- | --- |
 | `LineageDocuments` gives it a takedown before the answer. | The same, over HTTPS. |
 | Adding one begins a view, so no coordinator can overlook it. | The same. |
-| `LineageSettlement` copies the earlier takedowns to it. | The same, but only from the members in `Standby.uncopied`. |
+| `LineageSettlement` copies the earlier takedowns to it. | `StandbySupply` does so [afterwards](coverage.md), if any member is in `Standby.uncopied`. |
 | `TakedownFinisher` sends again what is not erased. | The same. |
 | A receipt says `erased` only once every member has the takedown. | The same, which is what lets the sweep pass over erased ones. |
 

@@ -1,5 +1,6 @@
 package quillstone.node;
 
+import quillstone.records.lineage.GuardedLinks;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -129,7 +130,7 @@ final class CoordinatorRole {
             network,
             () -> controllers.state().shardMap(),
             new MarkReader(controllers, System::nanoTime, settings, metrics));
-    var links = new HttpStandbyLinks();
+    var links = new GuardedLinks(new HttpStandbyLinks(), () -> controllers.state().catalog());
     var means =
         new Registrar.Means(
             controllers,

@@ -1,5 +1,8 @@
 package quillstone.node;
 
+import quillstone.model.schema.ControllerFolders;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.UUID;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -123,6 +126,14 @@ public final class DataFolder implements AutoCloseable {
   /** Tells this folder from any other that has been used under the node's name. */
   long number() {
     return number;
+  }
+
+  /** Its place differs in a copy, unless that is of the whole disk and has the same address. */
+  ControllerFolders.Folder describe(String address) throws IOException {
+    Object inode = Files.getAttribute(root.resolve("lock"), "unix:ino");
+    String where = address + " " + root.toRealPath() + " " + inode;
+    return new ControllerFolders.Folder(
+        number, UUID.nameUUIDFromBytes(where.getBytes(UTF_8)).getLeastSignificantBits());
   }
 
   Path root() {

@@ -1,5 +1,7 @@
 package quillstone.node;
 
+import quillstone.control.state.OffsiteCommand;
+import quillstone.records.lineage.FolderReporter;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -94,6 +96,10 @@ final class Membership {
     client.onStrangeController(
         member -> machine.tcp().learn(member.id(), Address.parse(member.address())));
     client.useFolder(machine.folder().number());
+    if (config.self().has(Role.CONTROLLER)) {
+      var folder = machine.folder().describe(config.self().address());
+      FolderReporter.start(loop, client, new OffsiteCommand.Locate(config.self().id(), folder));
+    }
     client.reportHeap(Runtime.getRuntime().maxMemory());
     TcpNetwork tcp = machine.tcp();
     tcp.followControllers(client::controllers, client::possibleControllers);

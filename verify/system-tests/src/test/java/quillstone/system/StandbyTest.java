@@ -240,6 +240,19 @@ class StandbyTest {
     assertThat(statusOf(first)).doesNotContain(held);
   }
 
+  @Test
+  void aCoordinatorThatIsCutOffCallsNoStandbyWhole() {
+    first.pause("n2");
+    first.pause("n3");
+    try {
+      await().atMost(PATIENCE).until(() -> http.get("/_standby").status() == 503);
+    } finally {
+      first.resume("n2");
+      first.resume("n3");
+    }
+    await().atMost(PATIENCE).until(() -> http.get("/_standby").status() == 200);
+  }
+
   private void fill(String index) {
     calls.ok("PUT /" + index, "");
     List<String> titles = List.of("first", "second", "third");

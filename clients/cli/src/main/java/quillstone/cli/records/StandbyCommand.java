@@ -182,6 +182,9 @@ public final class StandbyCommand {
             find(session.insist(Request.read(STATUS)).json(), session.collection(), name).stream()
                 .min(Comparator.comparing(each -> each.path("state").asText().equals("ready")))
                 .orElse(object());
+        if (standby.path("suspended").asBoolean()) {
+          throw new IOException(Terminal.safe(name + ": " + standby.path("problem").asText()));
+        }
         switch (standby.path("state").asText()) {
           case "ready" -> {
             return;
@@ -271,7 +274,9 @@ public final class StandbyCommand {
         session.insist(Request.write("DELETE", target, new byte[0]));
         for (JsonNode each : find(status, session.collection(), name)) {
           say(
-              "%s is no standby any more. Delete its index, %s, at the second site."
+              (each.path("suspended").asBoolean()
+                      ? "%s is no standby of this cluster any more. Keep its index, %s, if this is a copy of a cluster that still uses it."
+                      : "%s is no standby any more. Delete its index, %s, at the second site.")
                   .formatted(name, each.at("/link/index").asText()));
         }
       }

@@ -1,5 +1,8 @@
 package quillstone.control.state;
 
+import quillstone.model.schema.ControllerFolders;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.wire.Added;
 import java.util.List;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
@@ -12,8 +15,14 @@ public sealed interface OffsiteCommand {
    * required one is then given all earlier takedowns, once its lineage has settled.
    */
   @Tag(1)
-  record SetStandby(int member, String name, Standby.Link link, boolean required)
-      implements OffsiteCommand {}
+  record SetStandby(
+      int member, String name, Standby.Link link, boolean required, @Added(1) boolean resumes)
+      implements OffsiteCommand {
+    /** One that leaves a {@linkplain Standby#isSuspended suspended} standby so. */
+    public SetStandby(int member, String name, Standby.Link link, boolean required) {
+      this(member, name, link, required, false);
+    }
+  }
 
   /** Forgets the standby with this {@link Standby.Link#id}. */
   @Tag(2)
@@ -42,4 +51,8 @@ public sealed interface OffsiteCommand {
   /** Says that the standby of this {@link Standby#view} has these members' earlier takedowns. */
   @Tag(8)
   record Supplied(long view, List<Integer> members) implements OffsiteCommand {}
+
+  /** Tells every standby's record on which folder a controller runs. */
+  @Tag(9)
+  record Locate(NodeId node, ControllerFolders.Folder folder) implements OffsiteCommand {}
 }

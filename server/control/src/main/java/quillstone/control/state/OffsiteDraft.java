@@ -1,5 +1,6 @@
 package quillstone.control.state;
 
+import quillstone.control.state.OffsiteCommand.Locate;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -67,7 +68,7 @@ final class OffsiteDraft {
       case Cover cover -> objectionToUseOf(catalog.offsite().heldIn(cover.index()));
       case Fence(int index) ->
           catalog.offsite().heldIn(index) == null ? objectionToUseOf(null) : null;
-      case DropStandby _, Release _, Supplied _ -> null;
+      case DropStandby _, Release _, Supplied _, Locate _ -> null;
     };
   }
 
@@ -117,7 +118,10 @@ final class OffsiteDraft {
         Standby dropped = remove(link);
         yield dropped == null ? ShardSet.EMPTY : views.beginView(dropped.lineage(), false);
       }
-      case Supplied(long view, List<Integer> members) -> supply(view, members);
+      case Supplied(long view, List<Integer> members) ->
+          editStandbys(each -> each.view() == view ? each.supplied(members) : each);
+      case Locate locate ->
+          editStandbys(each -> each.with(each.knownFolders().after(locate.node(), locate.folder())));
       case Hold(int index, String cluster, String collection) -> {
         if (before.offsite().heldIn(index) == null) {
           held.add(new HeldStandby(index, cluster, collection, LineageIdentity.NONE, false));
@@ -171,15 +175,16 @@ final class OffsiteDraft {
             set.required(),
             views.nextView(),
             uncopied,
-            Collections.unmodifiableMap(joined)));
+            Collections.unmodifiableMap(joined),
+            earlier == null || set.resumes() ? null : earlier.folders()));
     return views.beginView(lineage, !uncopied.isEmpty());
   }
 
-  private ShardSet supply(long view, List<Integer> members) {
-    standbys.replaceAll(each -> each.view() == view ? each.supplied(members) : each);
+  private ShardSet editStandbys(UnaryOperator<Standby> change) {
+    standbys.replaceAll(change);
     return ShardSet.unionOf(
         standbys.stream()
-            .filter(each -> each.view() == view)
+            .filter(each -> !before.offsite().standbys().contains(each))
             .flatMap(each -> before.membersOf(each.lineage()).stream())
             .toList(),
         CollectionEntry::shards);

@@ -1,5 +1,6 @@
 package quillstone.model.schema;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import quillstone.model.wire.Added;
  * @param uncopied the ids of the members, which may have gone since, whose earlier takedowns it has
  *     yet to be given
  * @param joined for those of them that a join has brought, the view of that join
+ * @param folders null until a controller has said where its data folder is
  */
 public record Standby(
     String name,
@@ -27,7 +29,8 @@ public record Standby(
     boolean required,
     long view,
     List<Integer> uncopied,
-    @Added(1) Map<Integer, Long> joined) {
+    @Added(1) Map<Integer, Long> joined,
+    @Added(2) @Nullable ControllerFolders folders) {
   /**
    * The way to the other cluster's index.
    *
@@ -68,7 +71,8 @@ public record Standby(
         required,
         view,
         Stream.concat(uncopied.stream(), strangers.stream()).toList(),
-        Collections.unmodifiableMap(all));
+        Collections.unmodifiableMap(all),
+        folders);
   }
 
   /** The same once it has the takedowns of these members. */
@@ -82,6 +86,20 @@ public record Standby(
         required,
         view,
         uncopied.stream().filter(id -> !members.contains(id)).toList(),
-        Collections.unmodifiableMap(rest));
+        Collections.unmodifiableMap(rest),
+        folders);
+  }
+
+  public Standby with(ControllerFolders latest) {
+    return new Standby(name, lineage, link, required, view, uncopied, joined, latest);
+  }
+
+  public ControllerFolders knownFolders() {
+    return folders == null ? ControllerFolders.NONE : folders;
+  }
+
+  /** Whether this cluster may be a copy of the one whose standby it is, and must not call it. */
+  public boolean isSuspended() {
+    return !knownFolders().moved().isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.records.api;
 
+import quillstone.records.lineage.GuardedLinks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -92,8 +93,9 @@ public record StandbyApi(
     Standby.Link given =
         body.node("link") == null ? null : StandbyLinkJson.parse(body.object("link"));
     body.finish();
+    boolean resumes = collections.catalog().standbysOf(member.id()).stream().anyMatch(Standby::isSuspended);
     return given != null
-        ? set(request, new OffsiteCommand.SetStandby(member.id(), name, given, required), true)
+        ? set(request, new OffsiteCommand.SetStandby(member.id(), name, given, required, resumes), true)
         : forEachNamed(
             request,
             member,
@@ -136,6 +138,9 @@ public record StandbyApi(
         .release(standby.link(), LINK_NANOS)
         .thenCompose(
             obstacle -> {
+              if (standby.isSuspended() && !unreachable) {
+                throw ApiException.badRequest("the standby stays: " + GuardedLinks.SUSPENDED);
+              }
               if (obstacle.isPresent() && !unreachable) {
                 throw ApiException.badRequest(
                     "the standby stays, since it could not be told (%s), and a restore would go on trusting it. To stop waiting for it, make it async. To remove it anyway, add --unreachable, and delete its index [%s] if that cluster is ever back"
@@ -213,6 +218,7 @@ public record StandbyApi(
 
   private static ObjectNode describe(Standby standby, CollectionCatalog catalog, ObjectNode json) {
     json.put("name", standby.name()).put("takedowns", standby.required() ? "required" : "async");
+    json.put("suspended", standby.isSuspended());
     List<String> names = StandbyWatch.namesOf(standby, catalog);
     (names.isEmpty() ? List.of(standby.link().index()) : names)
         .forEach(json.putArray("names")::add);

@@ -45,6 +45,9 @@ public final class StandbyWatch {
 
   /** Any thread may call it. It gives the obstacle, if there is one. */
   public CompletableFuture<Optional<String>> greet(Standby standby, ClusterState state) {
+    if (standby.isSuspended()) {
+      return CompletableFuture.completedFuture(Optional.of(GuardedLinks.SUSPENDED));
+    }
     // Its lineage may have gained marks whose takedowns it has yet to get.
     LineageIdentity covered =
         standby.uncopied().isEmpty()
