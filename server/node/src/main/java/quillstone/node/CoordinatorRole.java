@@ -1,6 +1,5 @@
 package quillstone.node;
 
-import quillstone.records.lineage.GuardedLinks;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
@@ -53,6 +52,7 @@ import quillstone.records.jobs.JobInquiries;
 import quillstone.records.jobs.LocalJobs;
 import quillstone.records.jobs.TasksApi;
 import quillstone.records.lineage.CollectionService;
+import quillstone.records.lineage.GuardedLinks;
 import quillstone.records.lineage.JoinCheck;
 import quillstone.records.lineage.StandbyInbox;
 import quillstone.records.listing.Lister;

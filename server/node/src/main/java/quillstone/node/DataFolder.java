@@ -1,8 +1,6 @@
 package quillstone.node;
 
-import quillstone.model.schema.ControllerFolders;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import quillstone.consensus.ControllerFiles;
 import quillstone.control.client.MemoryFile;
 import quillstone.control.log.StoredFormat;
@@ -24,6 +23,7 @@ import quillstone.control.shards.ShardLedger.NodeLog;
 import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.model.schema.ControllerFolders;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 import quillstone.store.StoreSettings;

@@ -1,7 +1,5 @@
 package quillstone.node;
 
-import quillstone.control.state.OffsiteCommand;
-import quillstone.records.lineage.FolderReporter;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,12 +21,14 @@ import quillstone.control.Founding;
 import quillstone.control.log.Standing;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.ControllerSet;
+import quillstone.control.state.OffsiteCommand;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
+import quillstone.records.lineage.FolderReporter;
 import quillstone.transport.net.Address;
 import quillstone.transport.net.TcpNetwork;
 

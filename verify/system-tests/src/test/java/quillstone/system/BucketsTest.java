@@ -242,7 +242,12 @@ class BucketsTest {
     calls.ok("POST /archive/_takedown/sealed", "");
     run(s3.url(), "receipts", "archive", "--out", at("list")).expectSuccess();
     assertThat(run(s3.url(), "receipts", "small", "--out", at("list")).output())
-        .contains("[sealed]");
+        .contains("the list of archive");
+    run(s3.url(), "takedown", "archive", "--file", at("list")).expectSuccess();
+    Path key =
+        Files.writeString(folder.resolve("key"), calls.http().get("/_cluster/public_key").text());
+    command(SECRET, "verify-receipts", at("list"), "--public-key", key, "--endpoint", s3.url())
+        .expectSuccess();
 
     Function<String, Fate> overtaken =
         line -> {

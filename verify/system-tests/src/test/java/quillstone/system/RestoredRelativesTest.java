@@ -368,6 +368,22 @@ class RestoredRelativesTest {
     return backup;
   }
 
+  @Test
+  void aBackupOfARetiredIndexIsNotCountedAsOneOfItsSuccessor() {
+    fill("bonds-1");
+    calls.ok("PUT /bonds-1/_alias/bonds", "");
+    reindex("bonds-1", "bonds-2");
+    calls.ok("POST /_aliases", move("bonds", "bonds-1", "bonds-2"));
+
+    assertThat(run("backup", cluster, "bonds-1", folder.resolve("retired-bonds")).expectSuccess())
+        .contains("health does not count it");
+
+    String health = "/_cluster/health/bonds-2";
+    assertThat(calls.http().get(health).json().path("backup_age_seconds").isNumber()).isFalse();
+    backUp(cluster, "bonds-2", "bonds-2");
+    assertThat(calls.http().get(health).json().path("backup_age_seconds").isNumber()).isTrue();
+  }
+
   private void expectLagging(String request, String body) {
     assertThat(calls.send(request, body).text()).contains("not yet swapped in", "catch_up=false");
   }

@@ -88,9 +88,12 @@ class SiteLossTest {
 
       await()
           .atMost(PATIENCE)
-          .until(() -> calls.send("POST /archive/_takedown/drill", "").text().contains("suspended"));
+          .until(
+              () -> calls.send("POST /archive/_takedown/drill", "").text().contains("suspended"));
       String held = calls.http().get("/_standby").json().at("/standbys/0/link/index").asText();
-      assertThat(run(second, held, "receipts").expectSuccess()).contains("real").doesNotContain("drill");
+      assertThat(run(second, held, "receipts").expectSuccess())
+          .contains("real")
+          .doesNotContain("drill");
       assertThat(run(first, "archive", "standby", "remove", "b").exitCode()).isOne();
 
       addStandby(first, "archive");
@@ -184,7 +187,8 @@ class SiteLossTest {
     /** It does not wait, so the next step meets an unsettled lineage. */
     private void join() {
       String pair = "real," + any();
-      steps.add("join " + pair + " " + http.post("/" + pair + "/_lineage?timeout=1ms", "").status());
+      steps.add(
+          "join " + pair + " " + http.post("/" + pair + "/_lineage?timeout=1ms", "").status());
     }
 
     private void reindex() {
@@ -246,12 +250,15 @@ class SiteLossTest {
           String index = "back-" + seed + "-" + ++serial;
           Program.Result restore =
               run(second, index, "restore", backup.path, source.option, "--lineage=separate");
-          String what = "%s with %s after %s: %s".formatted(backup, source, steps, restore.output());
+          String what =
+              "%s with %s after %s: %s".formatted(backup, source, steps, restore.output());
           if (restore.exitCode() == 0) {
             assertThat(there.ids(index, "{'size':100}")).as(what).noneMatch(source.owed::contains);
           } else {
             // The first backup fits the last list, and the standby.
-            assertThat(backup.equals(backups.getFirst()) && sources.indexOf(source) >= sources.size() - 2)
+            assertThat(
+                    backup.equals(backups.getFirst())
+                        && sources.indexOf(source) >= sources.size() - 2)
                 .as(what)
                 .isFalse();
           }

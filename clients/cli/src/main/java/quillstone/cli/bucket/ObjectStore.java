@@ -122,6 +122,10 @@ final class ObjectStore {
             .backoffStrategy(PAUSES)
             .throttlingBackoffStrategy(PAUSES)
             .retryOnException(failure -> PASSING.contains(codeOf(failure)))
+            // The library takes a listing that is cut short for one that cannot be parsed.
+            .retryOnException(
+                failure ->
+                    failure instanceof SdkException own && rootOf(own) instanceof IOException)
             // It would end all retries after some 100, which a brief outage of 32 readers uses up.
             .circuitBreakerEnabled(false)
             .build();

@@ -1,5 +1,6 @@
 package quillstone.cli.bucket;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -7,6 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import quillstone.cli.text.InputFile;
 import quillstone.cli.text.TextLines;
 import quillstone.records.backup.BackupStore;
 import quillstone.records.backup.FolderStore;
@@ -35,10 +37,14 @@ public final class Stores {
   }
 
   public TextLines linesAt(Location location) throws IOException {
+    return new TextLines(location.toString(), open(location));
+  }
+
+  public BufferedInputStream open(Location location) throws IOException {
     return switch (location) {
-      case Location.Local local -> new TextLines(local.path());
+      case Location.Local local -> InputFile.open(local.path());
       case Location.InBucket object ->
-          new TextLines(object.toString(), new ObjectReader(storeOf(object), requireKey(object)));
+          new BufferedInputStream(new ObjectReader(storeOf(object), requireKey(object)));
     };
   }
 

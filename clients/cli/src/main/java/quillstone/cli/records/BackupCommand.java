@@ -244,7 +244,11 @@ public final class BackupCommand implements Callable<Integer> {
     } catch (IOException e) {
       System.out.println("It is whole, but what else was written there stays: " + e.getMessage());
     }
-    if (LeftOutCopies.of(manifest.origin()).isEmpty()) {
+    Origin origin = manifest.origin();
+    if (origin != null && Boolean.TRUE.equals(origin.lagging()) && origin.rivals().isEmpty()) {
+      System.out.println(
+          "This index has been swapped out, or is a copy that is yet to be swapped in. Its backup may lack the writes of the index in service, so health does not count it.");
+    } else if (LeftOutCopies.of(origin).isEmpty()) {
       announce(export, manifest);
     }
   }

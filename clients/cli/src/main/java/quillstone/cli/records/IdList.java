@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,8 +105,8 @@ final class IdList {
     }
   }
 
-  void addFile(Path file) throws IOException {
-    try (var lines = new JsonLines(new TextLines(file))) {
+  void addFile(TextLines file) throws IOException {
+    try (var lines = new JsonLines(file)) {
       int depth = 0;
       while (true) {
         try {

@@ -25,6 +25,7 @@ import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.schema.FieldRules;
+import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
 import quillstone.records.backup.Backup;
 import quillstone.records.backup.BackupFolder;
@@ -206,6 +207,9 @@ record RestoredMapping(JsonNode definition, String file, boolean isOther, int fo
         .map(object -> object.isEmpty() ? "member" : object + ".member")
         .anyMatch(path -> has.at(path) != needs.at(path))) {
       return "dynamic";
+    }
+    if (!LateFields.of(actual).onceUnmapped().containsAll(LateFields.of(wanted).onceUnmapped())) {
+      return "once_unmapped";
     }
     return has.options().equals(needs.options()) ? null : "dynamic_templates, or another option";
   }

@@ -2,7 +2,6 @@ package quillstone.cli.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -11,6 +10,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.Stores;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Patience;
 import quillstone.cli.client.Tally;
@@ -30,10 +31,13 @@ public final class TakedownCommand implements Callable<Integer> {
 
   @Option(
       names = "--file",
+      converter = Location.Parser.class,
       paramLabel = "FILE",
       description =
-          "One id on each line, or a list from the command receipts. - is standard input.")
-  @Nullable Path file;
+          "One id on each line, or a list from the command receipts. It may be at s3://BUCKET/KEY, and - is standard input.")
+  @Nullable Location file;
+
+  @Mixin final Stores stores = new Stores();
 
   @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
   String reason = "";
@@ -62,7 +66,7 @@ public final class TakedownCommand implements Callable<Integer> {
       if (file == null) {
         list.addArguments(ids);
       } else {
-        list.addFile(file);
+        list.addFile(stores.linesAt(file));
       }
       for (var seal : list.seals().entrySet()) {
         new ListTarget(client, listOf).requireFit(seal.getValue(), seal.getKey());

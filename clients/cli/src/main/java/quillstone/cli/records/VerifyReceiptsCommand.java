@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import quillstone.cli.text.InputFile;
+import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.Stores;
 import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
 import quillstone.records.signing.SignedJson;
@@ -25,9 +27,12 @@ public final class VerifyReceiptsCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FILE",
+      converter = Location.Parser.class,
       description =
-          "A list from the command receipts, or a saved answer to GET /INDEX/_takedown/ID.")
-  Path file = Path.of("");
+          "A list from the command receipts, or a saved answer to GET /INDEX/_takedown/ID. It may be at s3://BUCKET/KEY.")
+  Location file = new Location.Local(Path.of(""));
+
+  @Mixin final Stores stores = new Stores();
 
   @Option(
       names = "--public-key",
@@ -47,19 +52,19 @@ public final class VerifyReceiptsCommand implements Callable<Integer> {
   /** Says what the signature vouches for, or fails. */
   String verify() throws IOException {
     String key = PublicKeyFile.read(keyFile);
-    try (var in = InputFile.open(file)) {
+    try (var in = stores.open(file)) {
       in.mark(RECEIPT_BYTES + 1);
       JsonNode receipt = loneReceiptIn(in.readNBytes(RECEIPT_BYTES));
       in.reset();
       return receipt == null
-          ? verifyList(new TextLines(file, in), key)
+          ? verifyList(new TextLines(file.toString(), in), key)
           : verifyReceipt(receipt, key);
     }
   }
 
   /** It may be spread over several lines, unlike one in a list. */
   private @Nullable JsonNode loneReceiptIn(byte[] start) {
-    try (var lines = new TextLines(file, new ByteArrayInputStream(start))) {
+    try (var lines = new TextLines(file.toString(), new ByteArrayInputStream(start))) {
       JsonNode value = TakedownList.JSON.readTree(lines.upTo(RECEIPT_BYTES));
       return start.length < RECEIPT_BYTES && value.has("_id") ? value : null;
     } catch (IOException _) {

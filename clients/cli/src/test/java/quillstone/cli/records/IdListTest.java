@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.cli.text.TextLines;
 
 class IdListTest {
   @Test
@@ -21,7 +22,7 @@ class IdListTest {
         """;
     var list = new IdList("archive", (_, why) -> fail(why));
 
-    list.addFile(Files.writeString(folder.resolve("docket"), docket));
+    list.addFile(new TextLines(Files.writeString(folder.resolve("docket"), docket)));
 
     assertThat(list.entries())
         .extracting(IdList.Entry::reason)
@@ -41,7 +42,7 @@ class IdListTest {
         {"_id": "whole"}
         """;
     var list = new IdList("archive", (_, _) -> {});
-    list.addFile(Files.writeString(folder.resolve("docket"), docket));
+    list.addFile(new TextLines(Files.writeString(folder.resolve("docket"), docket)));
     assertThat(list.entries()).extracting(IdList.Entry::id).containsExactly("whole");
   }
 
@@ -50,7 +51,7 @@ class IdListTest {
     String docket = "[\n{\n  \"_id\": \"a\"\n}\n]\n[{\n  \"_id\": \"b\"\n}]\nplain\n";
     var list = new IdList("archive", (_, _) -> {});
 
-    list.addFile(Files.writeString(folder.resolve("docket"), docket));
+    list.addFile(new TextLines(Files.writeString(folder.resolve("docket"), docket)));
 
     assertThat(list.entries())
         .filteredOn(entry -> entry.doubt() == null)

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.document.Receipt;
+import quillstone.cli.bucket.Location;
 import quillstone.cli.text.TextLines;
 import quillstone.control.state.SigningKey;
 import quillstone.model.schema.LineageIdentity;
@@ -190,7 +191,7 @@ class SignedListTest {
 
   private String verify(String text) throws IOException {
     var command = new VerifyReceiptsCommand();
-    command.file = Files.writeString(folder.resolve("signed"), text);
+    command.file = new Location.Local(Files.writeString(folder.resolve("signed"), text));
     command.keyFile = Files.writeString(folder.resolve("key"), SignedJson.pemOf(KEY.publicText()));
     return command.verify();
   }

@@ -1,11 +1,11 @@
 package quillstone.control.state;
 
-import quillstone.model.schema.ControllerFolders;
-import quillstone.model.cluster.NodeId;
-import quillstone.model.wire.Added;
 import java.util.List;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.schema.ControllerFolders;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /** A change to the catalog's {@link quillstone.model.schema.Offsite}. */

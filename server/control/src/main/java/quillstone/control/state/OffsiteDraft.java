@@ -1,6 +1,5 @@
 package quillstone.control.state;
 
-import quillstone.control.state.OffsiteCommand.Locate;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -17,6 +16,7 @@ import quillstone.control.state.OffsiteCommand.Cover;
 import quillstone.control.state.OffsiteCommand.DropStandby;
 import quillstone.control.state.OffsiteCommand.Fence;
 import quillstone.control.state.OffsiteCommand.Hold;
+import quillstone.control.state.OffsiteCommand.Locate;
 import quillstone.control.state.OffsiteCommand.NoteBackup;
 import quillstone.control.state.OffsiteCommand.Release;
 import quillstone.control.state.OffsiteCommand.SetStandby;
@@ -121,7 +121,8 @@ final class OffsiteDraft {
       case Supplied(long view, List<Integer> members) ->
           editStandbys(each -> each.view() == view ? each.supplied(members) : each);
       case Locate locate ->
-          editStandbys(each -> each.with(each.knownFolders().after(locate.node(), locate.folder())));
+          editStandbys(
+              each -> each.with(each.knownFolders().after(locate.node(), locate.folder())));
       case Hold(int index, String cluster, String collection) -> {
         if (before.offsite().heldIn(index) == null) {
           held.add(new HeldStandby(index, cluster, collection, LineageIdentity.NONE, false));

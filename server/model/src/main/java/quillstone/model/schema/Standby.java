@@ -1,11 +1,11 @@
 package quillstone.model.schema;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
 
 /**

@@ -1,6 +1,5 @@
 package quillstone.records.api;
 
-import quillstone.records.lineage.GuardedLinks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -36,6 +35,7 @@ import quillstone.model.schema.HeldStandby;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
 import quillstone.records.lineage.CollectionService;
+import quillstone.records.lineage.GuardedLinks;
 import quillstone.records.lineage.StandbyLinks;
 import quillstone.records.lineage.StandbyWatch;
 
@@ -93,9 +93,13 @@ public record StandbyApi(
     Standby.Link given =
         body.node("link") == null ? null : StandbyLinkJson.parse(body.object("link"));
     body.finish();
-    boolean resumes = collections.catalog().standbysOf(member.id()).stream().anyMatch(Standby::isSuspended);
+    boolean resumes =
+        collections.catalog().standbysOf(member.id()).stream().anyMatch(Standby::isSuspended);
     return given != null
-        ? set(request, new OffsiteCommand.SetStandby(member.id(), name, given, required, resumes), true)
+        ? set(
+            request,
+            new OffsiteCommand.SetStandby(member.id(), name, given, required, resumes),
+            true)
         : forEachNamed(
             request,
             member,
