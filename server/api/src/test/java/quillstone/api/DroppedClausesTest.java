@@ -79,6 +79,7 @@ class DroppedClausesTest {
           [body]   ; {'simple_query_string':{'query':'smith +-will'}}
           [body]   ; {'search_box':{'query':'smith -(will OR trust)'}}
           [body]   ; {'bool':{'must_not':{'intervals':{'body':{'match':{'query':'to be'}}}}}}
+          [body]   ; {'intervals':{'body':{'match':{'query':'a trust','filter':{'not_containing':{'match':{'query':'will'}}}}}}}
           [empty]  ; {'bool':{'must_not':{'query_string':{'query':' '}}}}
           [folder] ; {'bool':{'must_not':{'term':{'folder':'/sealed/2021/tax'}}}}
           [folder] ; {'bool':{'must_not':{'terms':{'folder':['a','/sealed/2021/tax']}}}}

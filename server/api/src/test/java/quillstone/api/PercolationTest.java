@@ -82,13 +82,17 @@ class PercolationTest {
               random.nextBoolean() ? "DELETE /archive/_doc/" + id : "POST /archive/_takedown/" + id,
               "");
           finds.remove(id);
-        } else if (alerts
-                .call(
-                    "PUT /archive/_doc/" + id,
-                    "{'owner': 'o%d', 'query': %s}".formatted(id % 3, query))
-                .status()
-            != 410) {
-          finds.put(id, plain.hits(query));
+        } else {
+          Reply put =
+              alerts.call(
+                  "PUT /archive/_doc/" + id,
+                  "{'owner': 'o%d', 'query': %s}".formatted(id % 3, query));
+          if (put.status() == 400) {
+            assertThat(put.reason()).as(query).contains("indexes no word");
+            assertThat(query).containsAnyOf("must_not", " -the'", " -of'");
+          } else if (put.status() != 410) {
+            finds.put(id, plain.hits(query));
+          }
         }
       }
       for (int first = 0; first < documents.size(); first++) {
@@ -164,6 +168,28 @@ class PercolationTest {
       assertThat(alerts.archive.search(searches.getFirst(), false, 0).join())
           .isInstanceOfSatisfying(
               Answer.Found.class, found -> assertThat(found.ranked().hits()).hasSize(1));
+    }
+  }
+
+  @Test
+  void theTopHitsOfABucketShowTheirSlotsAndSnippets() throws IOException {
+    try (var alerts = MappedIndex.of(MAPPING)) {
+      ok(alerts.call("PUT /archive/_doc/1", "{'n': 7, 'query': {'match': {'body': 'harbour'}}}"));
+
+      var hit =
+          alerts
+              .call(
+                  "POST /archive/_search",
+                  """
+                  {'query': {'percolate': {'field': 'query',
+                     'documents': [{'body': 'A lease'}, {'body': 'The harbour'}]}},
+                   'aggs': {'readers': {'terms': {'field': 'n'},
+                     'aggs': {'top': {'top_hits': {'highlight': {'fields': {'body': {}}}}}}}}}""")
+              .at("/aggregations/readers/buckets/0/top/hits/hits/0");
+
+      assertThat(hit.at("/fields/_percolator_document_slot")).hasToString("[1]");
+      assertThat(hit.at("/highlight/1_body/0").asText()).isEqualTo("The <em>harbour</em>");
+      assertThat(hit.has("_seq_no")).isFalse();
     }
   }
 

@@ -3,6 +3,7 @@ package quillstone.api.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
@@ -69,15 +70,15 @@ final class DroppedClauses {
     return purpose != null;
   }
 
-  void beginExclusion() {
+  /** Reads what a query excludes. */
+  <T> T excluding(Supplier<T> read) {
     exclusions++;
-  }
-
-  void endExclusion() {
+    T excluded = read.get();
     exclusions--;
+    return excluded;
   }
 
-  /** Whether a {@code must_not} is around the clause that is being read. */
+  /** Whether an exclusion is around the clause that is being read. */
   boolean isInExclusion() {
     return exclusions > 0;
   }

@@ -3,6 +3,7 @@ package quillstone.api.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping.Field;
@@ -82,10 +83,12 @@ record IntervalRules(Context context, Field field) {
     String mode = body.choice("mode", "unordered", "ordered", "unordered_no_overlap");
     Order order =
         body.flag("ordered", false) ? Order.ORDERED : Order.valueOf(mode.toUpperCase(Locale.ROOT));
-    if (parts.isEmpty()) {
+    if (parts.isEmpty() && context.dropped().isInExclusion()) {
       context
           .dropped()
-          .unfit("has a rule of [intervals] of which [%s] indexes no word".formatted(field.name()));
+          .unfit(
+              "excludes by a rule of [intervals] of which [%s] indexes no word"
+                  .formatted(field.name()));
     }
     return parts.isEmpty()
         ? ProximityRules.nothing(field)
@@ -100,7 +103,9 @@ record IntervalRules(Context context, Field field) {
     String name = filter.onlyOtherKey("relation");
     for (Relation relation : Relation.values()) {
       if (relation.name().toLowerCase(Locale.ROOT).equals(name)) {
-        return new Filtered(rule, relation, rule(name, filter.requiredNode(name)));
+        Supplier<ProximityRule> other = () -> rule(name, filter.requiredNode(name));
+        return new Filtered(
+            rule, relation, relation.excludes() ? context.dropped().excluding(other) : other.get());
       }
     }
     throw ApiException.malformed("unknown or unsupported filter [" + name + "] in [intervals]");

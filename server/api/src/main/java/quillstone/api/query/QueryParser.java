@@ -490,9 +490,7 @@ public final class QueryParser {
     List<Query> must = clauses(body, "must", oneScores ? Share.WHOLE : Share.PART);
     List<Query> should = clauses(body, "should", Share.PART);
     List<Query> filter = clauses(body, "filter", Share.NOTHING);
-    dropped().beginExclusion();
-    List<Query> mustNot = clauses(body, "must_not", Share.NOTHING);
-    dropped().endExclusion();
+    List<Query> mustNot = dropped().excluding(() -> clauses(body, "must_not", Share.NOTHING));
     String minimum = Queries.minimumOf(body);
     var _ = body.choice("adjust_pure_negative", "true");
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {

@@ -50,7 +50,9 @@ final class SimpleQueryString extends SimpleQueryParser {
       EXCLUDED_WORDS
           .matcher(plain)
           .results()
-          .forEach(words -> parser.fields.checkHasWords(words.group(), /* quoted= */ false));
+          .forEach(
+              words ->
+                  parser.fields.checkHasWords(words.group().substring(1), /* quoted= */ false));
     }
     return Queries.withMinimum(
         QueryLimits.checkedParse(

@@ -86,6 +86,8 @@ record InnerHits(
     Search outer = request.search();
     Query query = new Query.Bool(List.of(outer.query()), List.of(), filters, List.of(), 0);
     Fetch text = fetch.marking(requireNonNullElse(request.unfiltered(), outer.query()));
+    // By these a percolation tells whether a saved search has been edited since it was tried.
+    text = outer.fetch().revisions() ? text.withRevisions(true) : text;
     return new Search(query, limit(), sorting.indexedKeys(), null, 0, List.of(), text)
         .refinedBy(
             outer.rescoring() == null ? null : new Refinement(null, null, outer.rescoring()));
@@ -143,7 +145,7 @@ record InnerHits(
   HitWriter writer(SearchPlan plan, Function<SearchRequest, InnerHits> asReadBy) {
     var writers = new FieldWriters(plan, own -> asReadBy.apply(own).fields);
     return new HitWriter(
-        plan, sorting, writers, showsVersions, fetch.revisions(), _ -> "", _ -> HitNotes.NONE);
+        plan, sorting, writers, showsVersions, fetch.revisions(), _ -> "", plan.notes());
   }
 
   /** Writes the field {@code hits} of one group. */

@@ -2,18 +2,20 @@ package quillstone.api.search;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.api.query.Percolate;
@@ -65,8 +67,9 @@ final class PercolationRounds {
   /** What the search proper found. */
   private record Answered(SearchPlan plan, Answer.Found found) {
     List<Hit> shownOf(Index index) {
-      return found.ranked().hits().stream()
-          .skip(plan.request().from())
+      return Stream.concat(
+              found.ranked().hits().stream().skip(plan.request().from()),
+              TopHitSearches.hitsOf(plan).stream().flatMap(List::stream))
           .filter(hit -> plan.indexOf(hit.shard()).entry().id() == index.entry().id())
           .toList();
     }
@@ -219,8 +222,11 @@ final class PercolationRounds {
         });
   }
 
-  private static Map<String, Condition> revisionsOf(List<Hit> hits) {
-    return hits.stream().collect(toMap(Hit::id, hit -> requireNonNull(hit.revision())));
+  /** A saved search may be shown several times, by buckets that were searched one by one. */
+  private static Set<Map.Entry<String, Condition.Unchanged>> revisionsOf(List<Hit> hits) {
+    return hits.stream()
+        .map(hit -> Map.entry(hit.id(), requireNonNull(hit.revision())))
+        .collect(toSet());
   }
 
   private Result described(
@@ -229,17 +235,9 @@ final class PercolationRounds {
     var hits = new ArrayList<>(found.ranked().hits());
     for (int i = plan.request().from(); i < hits.size(); i++) {
       Hit hit = hits.get(i);
-      List<Percolation> own = percolationsOf(plan.indexOf(hit.shard()));
-      List<Fetch.Highlight> wanted = plan.requestOf(hit.shard()).search().fetch().highlights();
-      var noted = new HitNotes(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
-      var snippets = new LinkedHashMap<>(hit.highlights());
-      try (var work = wanted.isEmpty() ? new SearchAccount(HEAP, () -> false) : newAccount()) {
-        own.forEach(each -> each.describe(hit, own.size() == 1, wanted, noted, snippets, work));
-      }
-      hits.set(i, hit.withHighlights(snippets));
-      kept.chargeText(hits.get(i).textBytes());
-      notes.put(hits.get(i), noted);
+      hits.set(i, described(plan, hit, plan.requestOf(hit.shard()).search().fetch(), notes));
     }
+    TopHitSearches.changeHits(plan, (hit, options) -> described(plan, hit, options.fetch(), notes));
     return present.apply(
         new SearchPlan(
             plan.indices(),
@@ -249,6 +247,22 @@ final class PercolationRounds {
             skipped),
         new Answer.Found(
             found.ranked().withHits(hits), found.coverage(), found.statistics(), found.cutTerms()));
+  }
+
+  /** The hit with its snippets. What else it shows of the documents goes into the notes. */
+  private Hit described(
+      SearchPlan plan, Hit hit, Fetch fetch, IdentityHashMap<Hit, HitNotes> notes) {
+    List<Percolation> own = percolationsOf(plan.indexOf(hit.shard()));
+    List<Fetch.Highlight> wanted = fetch.highlights();
+    var noted = new HitNotes(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+    var snippets = new LinkedHashMap<>(hit.highlights());
+    try (var work = wanted.isEmpty() ? new SearchAccount(HEAP, () -> false) : newAccount()) {
+      own.forEach(each -> each.describe(hit, own.size() == 1, wanted, noted, snippets, work));
+    }
+    Hit shown = hit.withHighlights(snippets);
+    kept.chargeText(shown.textBytes());
+    notes.put(shown, noted);
+    return shown;
   }
 
   /** The answer, covering only the shards whose saved searches were all tried. */

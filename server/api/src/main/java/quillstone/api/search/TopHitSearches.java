@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class TopHitSearches implements Searches {
   private final LongSupplier nowNanos;
   private volatile List<List<Hit>> hits = List.of();
 
+  /** For each of those lists, the place of its {@code top_hits} in the request. */
+  private volatile List<Integer> places = List.of();
+
   private TopHitSearches(SearchPlan plan, LongSupplier nowNanos) {
     this.plan = plan;
     this.nowNanos = nowNanos;
@@ -62,6 +66,21 @@ final class TopHitSearches implements Searches {
     return OpenEndedSearches.within(plan.searches()) instanceof TopHitSearches top
         ? top.hits
         : List.of();
+  }
+
+  /** Replaces each of those by what it is to show, given its options as its index reads them. */
+  static void changeHits(SearchPlan plan, BiFunction<Hit, InnerHits, Hit> change) {
+    if (OpenEndedSearches.within(plan.searches()) instanceof TopHitSearches top) {
+      var changed = new ArrayList<List<Hit>>();
+      for (List<Hit> own : top.hits) {
+        int place = top.places.get(changed.size());
+        changed.add(
+            own.stream()
+                .map(hit -> change.apply(hit, plan.requestOf(hit.shard()).topHits().get(place)))
+                .toList());
+      }
+      top.hits = changed;
+    }
   }
 
   /** Shows them. An answer that covers no shard has none. */
@@ -165,6 +184,7 @@ final class TopHitSearches implements Searches {
 
     synchronized Answer answer() {
       hits = found;
+      places = wanted.stream().map(Wanted::place).toList();
       return refusal == null ? outer : refusal;
     }
 
