@@ -1,7 +1,6 @@
 package quillstone.store.disk;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import quillstone.index.io.CorruptSectionException;
@@ -38,14 +37,23 @@ public record BodyPlace(long offset, int packedBytes, int length) {
     }
   }
 
-  /** Whether there is a body, and it passes its checksum. */
+  /** Whether there is a body, and it passes its checksum. Its length need not be believable. */
   boolean isSoundIn(Section section) {
-    int stored = storedBytes();
     try {
-      return stored > 0 && read(section, stored).length > 0;
-    } catch (CorruptSectionException | UncheckedIOException _) {
+      return storedBytes() > 0 && CheckedBytes.isSoundInFile(section, offset, storedBytes());
+    } catch (CorruptSectionException | IOException _) {
       return false;
     }
+  }
+
+  /** Whether it could be the place of a row at this offset. Bodies are written before rows. */
+  boolean liesBefore(long rowOffset) {
+    return length >= 0 && packedBytes >= 0 && offset <= rowOffset && end() <= rowOffset;
+  }
+
+  /** Where its checksum ends, or 0 if there is no body. */
+  long end() {
+    return length == 0 ? 0 : offset + storedBytes() + CheckedBytes.SUM_BYTES;
   }
 
   int storedBytes() {
@@ -53,7 +61,7 @@ public record BodyPlace(long offset, int packedBytes, int length) {
   }
 
   public byte[] readBody(Section section, SourceDictionary dictionary) {
-    return length == 0 ? new byte[0] : unpack(read(section, storedBytes()), dictionary);
+    return length == 0 ? new byte[0] : unpack(read(section), dictionary);
   }
 
   byte[] unpack(byte[] stored, SourceDictionary dictionary) {
@@ -63,7 +71,7 @@ public record BodyPlace(long offset, int packedBytes, int length) {
     return isLong(length) ? Bodies.unpack(stored) : dictionary.unpack(stored, length);
   }
 
-  private byte[] read(Section section, int stored) {
-    return CheckedBytes.readFromFile(section, offset, stored, offset);
+  private byte[] read(Section section) {
+    return CheckedBytes.readFromFile(section, offset, storedBytes(), offset);
   }
 }

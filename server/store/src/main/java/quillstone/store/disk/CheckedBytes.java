@@ -1,5 +1,7 @@
 package quillstone.store.disk;
 
+import static quillstone.index.io.ByteSource.MAX_READ_BYTES;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -39,6 +41,17 @@ public final class CheckedBytes {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Checks a body in pieces, so that a length which is wrong takes no memory. */
+  static boolean isSoundInFile(Section section, long offset, int length) throws IOException {
+    var crc = new CRC32C();
+    long end = offset + length;
+    for (long at = offset; at < end; at += MAX_READ_BYTES) {
+      crc.update(section.file().readUnverified(at, (int) Math.min(MAX_READ_BYTES, end - at)));
+    }
+    byte[] sum = section.file().readUnverified(end, SUM_BYTES);
+    return (int) BitUtil.VH_LE_INT.get(sum, 0) == ((int) crc.getValue() ^ hashOf(offset));
   }
 
   /** Reads them from a copy of their surroundings. Their place is their offset in the section. */

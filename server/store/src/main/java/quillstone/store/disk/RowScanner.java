@@ -27,12 +27,17 @@ public final class RowScanner {
   private static final int MAX_SPAN_BYTES =
       Short.BYTES + VersionTable.MAX_ROW_BYTES + CheckedBytes.SUM_BYTES;
 
-  /** A row that passes its checksum, and where it ends. */
+  /** A row that passes its checksum, and where it lies. */
   public record Row(
-      int number, VersionKey key, int doc, Version version, BodyPlace place, long end) {}
+      int number, VersionKey key, int doc, Version version, BodyPlace place, long start, long end) {}
 
   private final Section section;
   private final long size;
+
+  /** A row that begins in this range is in memory. */
+  private long readyFrom;
+
+  private long readyTo;
 
   /** The section may end anywhere. */
   public RowScanner(Section section) {
@@ -53,7 +58,8 @@ public final class RowScanner {
       }
       Row proof = firstWithBodyOrLast(first);
       if (at > 0 && !proof.place().isSoundIn(section)) {
-        at = proof.end();
+        // The last of the run may have passed by chance, and true rows may lie within it.
+        at = proof.start() + 1;
         continue;
       }
       for (Row row = first; row != null; row = after(row)) {
@@ -77,17 +83,12 @@ public final class RowScanner {
   }
 
   private @Nullable Row rowAt(long at, int leastNumber, int mostNumber) {
-    if (at + MIN_ROW_BYTES > size) {
-      return null;
-    }
-    var _ = section.trim();
-    section.check(at, at + MAX_SPAN_BYTES);
+    return beginsLikeARow(at) ? checkedRowAt(at, leastNumber, mostNumber) : null;
+  }
+
+  private @Nullable Row checkedRowAt(long at, int leastNumber, int mostNumber) {
     int length = section.getChar(at);
     long start = at + Short.BYTES;
-    long end = start + length + CheckedBytes.SUM_BYTES;
-    if (end > size || end - at < MIN_ROW_BYTES || !beginsLikeARow(start, length)) {
-      return null;
-    }
     byte[] bytes = new byte[length];
     section.getBytes(start, bytes, 0, length);
     int number =
@@ -97,23 +98,37 @@ public final class RowScanner {
     }
     try {
       var in = new ByteArrayDataInput(bytes);
-      return new Row(
-          number,
-          VersionTable.readKey(in),
-          VersionTable.readDoc(in, number),
-          VersionCodec.read(in),
-          BodyPlace.read(in),
-          end);
+      var row =
+          new Row(
+              number,
+              VersionTable.readKey(in),
+              VersionTable.readDoc(in, number),
+              VersionCodec.read(in),
+              BodyPlace.read(in),
+              at,
+              start + length + CheckedBytes.SUM_BYTES);
+      return row.place().liesBefore(at) ? row : null;
     } catch (RuntimeException _) {
       // The checksum matched by chance.
       return null;
     }
   }
 
-  /** Spares nearly all bytes a checksum: a shard, an id, and the flags of a version. */
-  private boolean beginsLikeARow(long start, int length) {
+  /**
+   * Whether a length, a shard, an id and the flags of a version are there. That spares all but
+   * about one random byte in 3,000 a checksum of up to 64 KB.
+   */
+  private boolean beginsLikeARow(long at) {
+    if (at + MIN_ROW_BYTES > size) {
+      return false;
+    }
+    makeReady(at);
+    long start = at + Short.BYTES;
+    long end = start + section.getChar(at);
     // No number of a key takes over three bytes.
-    if (!isShortNumber(start)) {
+    if (end + CheckedBytes.SUM_BYTES > size
+        || end + CheckedBytes.SUM_BYTES - at < MIN_ROW_BYTES
+        || !isShortNumber(start)) {
       return false;
     }
     var in = new SectionInput(section, start);
@@ -121,12 +136,35 @@ public final class RowScanner {
       return false;
     }
     int idBytes = in.readVInt();
-    in.skip(idBytes);
-    if (idBytes == 0 || in.position() >= start + length) {
+    long idEnd = in.position() + idBytes;
+    if (idBytes == 0 || idEnd >= end) {
       return false;
     }
-    int next = in.readByte();
-    return next == VersionTable.DOC_MARK || VersionCodec.mayBeginWith(next);
+    int next = section.getByte(idEnd);
+    return (next == VersionTable.DOC_MARK || VersionCodec.mayBeginWith(next))
+        && isLikeUtf8(in.position(), idEnd);
+  }
+
+  private void makeReady(long at) {
+    if (at < readyFrom || at >= readyTo) {
+      var _ = section.trim();
+      readyFrom = at;
+      readyTo = at + Section.BLOCK_BYTES;
+      section.check(at, readyTo + MAX_SPAN_BYTES);
+    }
+  }
+
+  /** Whether each character has as many bytes as its first one says. */
+  private boolean isLikeUtf8(long from, long to) {
+    int owed = 0;
+    for (long at = from; at < to; at++) {
+      int leadingOnes = Integer.numberOfLeadingZeros(~(section.getByte(at) << 24));
+      if ((leadingOnes == 1) != (owed > 0)) {
+        return false;
+      }
+      owed = owed > 0 ? owed - 1 : Math.max(0, leadingOnes - 1);
+    }
+    return owed == 0;
   }
 
   private boolean isShortNumber(long at) {

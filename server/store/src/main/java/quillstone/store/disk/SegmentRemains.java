@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOConsumer;
 import quillstone.index.io.BlockPool;
+import quillstone.index.io.BlockUnavailableException;
 import quillstone.index.io.ByteSource;
 import quillstone.index.io.ByteSource.Route;
 import quillstone.index.io.FileSource;
@@ -27,8 +28,10 @@ public final class SegmentRemains {
     ALL,
     /** Every row was reached, and some rows or bodies failed. */
     ALL_THAT_PASSED,
-    /** More may be in the file than could be reached. */
-    SOME
+    /** Every read worked, and more may be in the file than could be reached. */
+    SOME,
+    /** A read failed, so what was not found may be sound, and another try may find it. */
+    ALL_THAT_COULD_BE_READ
   }
 
   private final Manifest.Entry entry;
@@ -39,6 +42,9 @@ public final class SegmentRemains {
   private final BitSet taken = new BitSet();
 
   private boolean bodiesSound = true;
+
+  /** The end of the last body that a sound row names. Every row lies after it. */
+  private long bodiesEnd;
 
   private SegmentRemains(Manifest.Entry entry, IOConsumer<Change> action) {
     this.entry = entry;
@@ -51,13 +57,15 @@ public final class SegmentRemains {
       IndexFolder folder, BlockPool pool, Manifest.Entry entry, IOConsumer<Change> action)
       throws IOException {
     if (folder.lacksInode(entry.file())) {
-      return Found.SOME;
+      return Found.ALL_THAT_COULD_BE_READ;
     }
     try (FileSource file = folder.open(entry.file());
         var sections = new OwnedSections(pool)) {
-      return new SegmentRemains(entry, action).read(file, sections);
+      var watched = new WatchedSource(file);
+      Found found = new SegmentRemains(entry, action).read(watched, sections);
+      return found != Found.ALL && watched.hasFailed() ? Found.ALL_THAT_COULD_BE_READ : found;
     } catch (NoSuchFileException _) {
-      return Found.SOME;
+      return Found.ALL_THAT_COULD_BE_READ;
     }
   }
 
@@ -74,6 +82,8 @@ public final class SegmentRemains {
       directory = VersionDirectory.read(entry.file(), versions, in, indexBytes > 0);
     } catch (UnknownVersionException _) {
       return Found.SOME;
+    } catch (BlockUnavailableException e) {
+      throw e;
     } catch (IOException | RuntimeException _) {
       readWithoutDirectory(file, sections);
       return Found.SOME;
@@ -84,16 +94,16 @@ public final class SegmentRemains {
       }
       VersionTable table = directory.table(Listing.ALL);
       table.forEachSound(
-          (number, row) ->
-              take(
-                  number,
-                  row.isDocument() ? row.doc() : number,
-                  row.key(),
-                  row.version(),
-                  row::body));
+          (number, row) -> {
+            if (row.content() instanceof VersionTable.InFile content) {
+              bodiesEnd = Math.max(bodiesEnd, content.place().end());
+            }
+            take(
+                number, row.isDocument() ? row.doc() : number, row.key(), row.version(), row::body);
+          });
       if (taken.cardinality() < table.size()) {
         // What is damaged may be only their offsets.
-        scan(versions, 0, dictionary);
+        scan(versions, bodiesEnd, dictionary);
       }
       return taken.cardinality() == table.size() && bodiesSound ? Found.ALL : Found.ALL_THAT_PASSED;
     }

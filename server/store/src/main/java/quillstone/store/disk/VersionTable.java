@@ -11,6 +11,7 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.packed.PackedInts;
 import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
+import quillstone.index.io.BlockUnavailableException;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.index.io.Lease;
 import quillstone.index.io.PackedArray;
@@ -222,6 +223,8 @@ final class VersionTable {
       try {
         offset = number % stride == 0 ? offsets.get(number / stride) : after(offset);
         version = decode(offset, number);
+      } catch (BlockUnavailableException e) {
+        throw e;
       } catch (RuntimeException _) {
         continue;
       }

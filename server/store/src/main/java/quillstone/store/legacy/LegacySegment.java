@@ -19,6 +19,7 @@ import quillstone.model.wire.WireReader;
 import quillstone.store.disk.Bodies;
 import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.Manifest;
+import quillstone.store.disk.SegmentRemains.Found;
 import quillstone.store.disk.VersionKey;
 
 /**
@@ -55,19 +56,21 @@ public final class LegacySegment implements Closeable {
   }
 
   /** Gives the current versions, unless any of the file is damaged: only the whole has a sum. */
-  public static boolean readIfSound(
+  public static Found readIfSound(
       IndexFolder folder, Manifest.Entry entry, IOConsumer<Change> action) throws IOException {
     try (var directory = new NIOFSDirectory(folder.path())) {
       LegacySegment segment;
       try {
         segment = new LegacySegment(directory, entry);
-      } catch (CorruptSectionException | IOException _) {
-        return false;
+      } catch (CorruptSectionException _) {
+        return Found.SOME;
+      } catch (IOException _) {
+        return Found.ALL_THAT_COULD_BE_READ;
       }
       try (segment) {
         segment.forEachCurrent(action);
       }
-      return true;
+      return Found.ALL;
     }
   }
 
