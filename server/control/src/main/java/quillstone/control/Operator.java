@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.Controllers.Receipt;
 import quillstone.control.client.Inspections.Grounds;
 import quillstone.control.client.Presence;
@@ -155,21 +156,50 @@ public record Operator(ControlClient client, Requester requester) {
     }
   }
 
-  /**
-   * Takes the operator's word that no text is left in the folders that a node has replaced, or
-   * failing those on the disk of a node that is away. Gives the shards whose receipts were waiting.
-   */
+  /** Which of a node's disks an operator has wiped. */
+  public enum WipedDisk {
+    /** The one that a node which is away last ran on. */
+    ABSENT,
+    /** The folders that it ran in before that one. */
+    REPLACED
+  }
+
+  /** The operator's word as it was taken, and the shards whose receipts were waiting for it. */
+  public record Wipe(WipedDisk disk, ShardSet shards) {}
+
+  /** The same with no disk named, which gives only the shards. */
   public CompletableFuture<ShardSet> declareWiped(NodeId node) {
+    return declareWiped(node, null).thenApply(Wipe::shards);
+  }
+
+  /**
+   * Takes the operator's word that no text is left on one of a node's disks. To repeat it changes
+   * nothing.
+   *
+   * @param named may be null if only one can be meant
+   */
+  public CompletableFuture<Wipe> declareWiped(NodeId node, @Nullable WipedDisk named) {
     return groundsForOverride()
         .thenCompose(
             grounds -> {
               ClusterState state = client.state();
               FormerHolders former = state.formerHolders();
-              ShardSet replaced = former.replacedByNode().get(node);
-              if (replaced != null) {
-                return declare(new ShardCommand.Wiped(node, former.serial()), replaced);
+              ShardSet replaced = former.replacedByNode().getOrDefault(node, ShardSet.EMPTY);
+              boolean up = grounds.status().alive().contains(node);
+              if (named == null && !up && !replaced.isEmpty()) {
+                throw new IllegalArgumentException(
+                    ("nothing was overridden: %s is away, and has also replaced a data folder. Say which is wiped:"
+                            + " --absent (?disk=absent) for the disk that it last ran on, or --replaced (?disk=replaced) for the earlier folder")
+                        .formatted(node));
               }
-              if (grounds.status().alive().contains(node)) {
+              if (named == WipedDisk.REPLACED || (named == null && !replaced.isEmpty())) {
+                var wipe = new Wipe(WipedDisk.REPLACED, replaced);
+                // A cluster that records no folders yet could not read the command.
+                return replaced.isEmpty()
+                    ? CompletableFuture.completedFuture(wipe)
+                    : declare(new ShardCommand.Wiped(node, former.serial()), wipe);
+              }
+              if (up) {
                 throw new IllegalArgumentException(node + " is up, and clears its own disk");
               }
               requireAway(grounds, List.of(node));
@@ -177,14 +207,14 @@ public record Operator(ControlClient client, Requester requester) {
                 throw new IllegalArgumentException(node + " still has replicas: drain it first");
               }
               ShardSet shards = former.shardsOf(node);
-              return declare(new ShardCommand.Purged(node, shards, former.serial()), shards);
+              return declare(new ShardCommand.Purged(node, shards, former.serial()), new Wipe(WipedDisk.ABSENT, shards));
             });
   }
 
-  private CompletableFuture<ShardSet> declare(ShardCommand fact, ShardSet shards) {
+  private CompletableFuture<Wipe> declare(ShardCommand fact, Wipe wipe) {
     return Presence.confirm(requester, fact)
         .thenCompose(command -> client.submit(command, PATIENCE_NANOS))
-        .thenApply(_ -> shards);
+        .thenApply(_ -> wipe);
   }
 
   private static void requireAway(Grounds grounds, List<NodeId> nodes) {

@@ -2,6 +2,7 @@ package quillstone.control;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.control.Fleet.member;
 import static quillstone.control.Fleet.node;
 
@@ -240,6 +241,32 @@ class OperatorTest extends SoloCluster {
     world.await(start(member(4, 1, Role.DATA)).joined());
 
     assertThat(draining()).isEmpty();
+  }
+
+  @Test
+  void theWordOnOneOfANodesDisksNeverEndsTheWaitForTheOther() {
+    submit(new ShardCommand.Purged(node(4), ShardSet.EMPTY, 0, /* folder= */ 77));
+    retire();
+    assertThatThrownBy(() -> world.await(operator.declareWiped(node(4))))
+        .hasMessageContainingAll("--absent", "--replaced");
+
+    for (int times = 0; times < 2; times++) {
+      world.await(operator.declareWiped(node(4), Operator.WipedDisk.ABSENT));
+      assertThat(read().formerHolders().byNode()).isEmpty();
+      assertThat(read().formerHolders().replacedByNode()).containsOnlyKeys(node(4));
+    }
+  }
+
+  @Test
+  void norDoesTheWordOnAReplacedFolderIfItIsRepeated() {
+    submit(new ShardCommand.Purged(node(4), ShardSet.EMPTY, 0, /* folder= */ 77));
+    retire();
+
+    for (int times = 0; times < 2; times++) {
+      world.await(operator.declareWiped(node(4), Operator.WipedDisk.REPLACED));
+      assertThat(read().formerHolders().replacedByNode()).isEmpty();
+      assertThat(read().formerHolders().byNode()).containsOnlyKeys(node(4));
+    }
   }
 
   @Test

@@ -2,12 +2,14 @@ package quillstone.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.api.index.ControlFailures;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
+import quillstone.control.Operator.WipedDisk;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Request;
@@ -70,7 +72,24 @@ final class MembershipApi {
             "POST",
             "/_cluster/override/wiped/{node}",
             Access.ADMIN,
-            asked -> shards(operator.onBehalfOf(requester(asked)).declareWiped(node(asked)))));
+            asked -> wiped(operator, asked)).taking("disk"));
+  }
+
+  private static CompletableFuture<Response> wiped(Operator operator, Request asked) {
+    WipedDisk named =
+        asked.parameters().text("disk") == null
+            ? null
+            : WipedDisk.valueOf(
+                asked.parameters().choice("disk", "absent", "replaced").toUpperCase(Locale.ROOT));
+    return answer(
+        operator.onBehalfOf(requester(asked)).declareWiped(node(asked), named),
+        wipe ->
+            Response.json(
+                200,
+                json -> {
+                  json.writeStringField("shards", wipe.shards().toString());
+                  json.writeStringField("disk", wipe.disk().name().toLowerCase(Locale.ROOT));
+                }));
   }
 
   private static CompletableFuture<Response> drain(

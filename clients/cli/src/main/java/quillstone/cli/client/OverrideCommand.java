@@ -65,13 +65,28 @@ public final class OverrideCommand {
       description =
           "Your word that the disk of a node that is away, or a data folder that a node has replaced by"
               + " a new one, has been wiped or destroyed. Receipts then say erased without waiting for it.")
-  void wiped(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String node)
+  void wiped(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "NODE") String node,
+      @Option(names = "--absent", description = "The disk that the node last ran on.")
+          boolean absent,
+      @Option(names = "--replaced", description = "The data folders that it has replaced.")
+          boolean replaced)
       throws IOException {
-    String shards = post(connection, "wiped/" + Request.escape(node)).path("shards").asText();
+    if (absent && replaced) {
+      throw new IllegalArgumentException("give --absent or --replaced, and then the other");
+    }
+    String query = absent ? "?disk=absent" : replaced ? "?disk=replaced" : "";
+    JsonNode answer = post(connection, "wiped/" + Request.escape(node) + query);
+    String shards = answer.path("shards").asText();
+    String disk =
+        answer.path("disk").asText().equals("replaced")
+            ? "the folder that " + node + " replaced"
+            : shards.isEmpty() ? "a node named " + node : node;
     System.out.println(
         shards.isEmpty()
-            ? "No receipt waits for a node named " + node + ", so nothing was changed."
-            : "Receipts of shards " + shards + " no longer wait for " + node + ".");
+            ? "No receipt waits for " + disk + ", so nothing was changed."
+            : "Receipts of shards " + shards + " no longer wait for " + disk + ".");
   }
 
   private static JsonNode post(Connection connection, String override) throws IOException {

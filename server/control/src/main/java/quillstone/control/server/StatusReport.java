@@ -261,12 +261,12 @@ public final class StatusReport {
     return new Advice(
         node
             + " is away, and new receipts of shards that it once held do not say erased while its disk may have the text",
-        ": %s wipe its disk and run `quillstone override wiped %s`".formatted(remedy, node),
+        ": %s wipe its disk and run `quillstone override wiped %s%s`".formatted(remedy, node, ledger.shards().formerHolders().replacedByNode().containsKey(node) ? " --absent" : ""),
         List.of(node));
   }
 
   private static String describeReplacement(NodeId node) {
-    return "%1$s has a new data folder, and new receipts of shards that the old one held do not say erased while that may have the text: wipe or destroy it, and run `quillstone override wiped %1$s`"
+    return "%1$s has a new data folder, and new receipts of shards that the old one held do not say erased while that may have the text: wipe or destroy it, and run `quillstone override wiped %1$s --replaced`"
         .formatted(node);
   }
 
