@@ -23,7 +23,9 @@ import quillstone.model.document.Key;
 import quillstone.store.disk.DecodedFiles;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
+import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** Searches each node's whole data folder, decoded, for the text of taken-down documents. */
 class ErasureTest {
@@ -132,6 +134,24 @@ class ErasureTest {
     IOUtils.rm(lost);
     quillstone("override", "wiped", "--dir", cluster.folder(), "n3").expectSuccess();
     awaitErased(cluster, id, secret);
+  }
+
+  @Test
+  @KnownBug("a-documents-keys-stay-in-the-mapping-after-its-receipt-says-erased")
+  void aFieldThatOnlyAnErasedDocumentHadLeavesTheMapping() throws IOException {
+    try (var cluster = new RunningCluster(folder.resolve("c"), 3, 1, "--erase-within-seconds", 2)) {
+      Http api = cluster.http("n1");
+      var calls = new JsonCalls(api);
+      calls.ok("PUT /parties", "{}");
+      calls.ok("PUT /parties/_doc/sealed", "{'aardvark':1}");
+
+      calls.ok("POST /parties/_takedown/sealed", "{}");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> api.get("/parties/_takedown/sealed").json().hasNonNull("erased"));
+
+      assertThat(api.get("/parties/_mapping").text()).doesNotContain("aardvark");
+    }
   }
 
   private RunningCluster start(int repairAfterSeconds) {

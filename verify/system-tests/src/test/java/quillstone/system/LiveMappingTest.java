@@ -84,6 +84,36 @@ class LiveMappingTest {
   }
 
   @Test
+  void aPutThatIsRefusedAddsNoField() {
+    one.ok("PUT /parties", "{}");
+    one.ok("PUT /parties/_doc/public", "{'body':'order'}");
+    one.ok("POST /parties/_takedown/sealed", "{}");
+
+    assertThat(two.send("PUT /parties/_doc/sealed", "{'aardvark':1}").status()).isEqualTo(410);
+    assertThat(two.send("PUT /parties/_create/public", "{'pangolin':1}").status()).isEqualTo(409);
+    String bulk =
+        """
+        {'takedown':{'_id':'new'}}
+        {'index':{'_id':'new'}}
+        {'wombat':1}
+        {'index':{'_id':'sealed'}}
+        {'numbat':1}
+        {'index':{'_id':'sealed'}}
+        {'body':'order'}
+        {'create':{'_id':'public'}}
+        {'quoll':1}
+        {'index':{'_id':'public'}}
+        {'body':'amended'}
+        """;
+    assertThat(two.ok("POST /parties/_bulk", bulk).findValuesAsText("status"))
+        .containsExactly("200", "410", "410", "410", "409", "200");
+
+    assertThat(cluster.http("n1").get("/parties/_mapping").text())
+        .contains("body")
+        .doesNotContain("aardvark", "pangolin", "wombat", "numbat", "quoll");
+  }
+
+  @Test
   void aBackupGoesIntoAnotherMappingOnlyIfAllOfItFits() throws IOException {
     one.ok("PUT /loose", "{'mappings':{'dynamic':false}}");
     two.ok("PUT /loose/_doc/1", "{'text':'sealing','pages':'many'}");

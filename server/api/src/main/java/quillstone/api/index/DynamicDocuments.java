@@ -1,10 +1,22 @@
 package quillstone.api.index;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.mapping.PutValidator;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Documents;
 import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
@@ -17,6 +29,9 @@ import quillstone.model.store.CollectionAccess;
 /**
  * A collection's writes and reads, where the mapping first gains the fields that a put awaits. Such
  * a put is not written: its caller finds that the index has changed, and checks it again.
+ *
+ * <p>A field's name may be a document's text, and stays for good. So a put adds none if it would be
+ * refused as its id now stands.
  */
 public record DynamicDocuments(
     Documents documents, CollectionAccess access, CollectionEntry collection)
@@ -33,28 +48,85 @@ public record DynamicDocuments(
     if (writes.stream().noneMatch(PutValidator::awaitsFields)) {
       return documents.write(writes, terms);
     }
-    List<Write> awaiting = writes.stream().filter(PutValidator::awaitsFields).toList();
+    Map<Write, Outcome> refusals = new IdentityHashMap<>();
     CompletableFuture<Outcome> refusal =
-        access
-            .remap(
-                collection.id(),
-                IndexChanges.whileAwaited(
-                    terms.requester(),
-                    mapping ->
-                        PutValidator.extendedFor(
-                            mapping, IndexChanges.latestAliases(access, collection), awaiting)),
-                Math.min(terms.timeoutNanos(), LONGEST_WAIT_NANOS))
-            .handle(
-                (_, failure) ->
-                    failure == null || !access.catalog().isCurrent(collection)
-                        ? CHANGED
-                        : new Outcome.Refused(
-                            reasonOf(failure),
-                            "the document's new fields could not be added: "
-                                + failure.getMessage()));
+        screen(writes, terms, refusals)
+            .thenCompose(
+                accepted -> accepted.isEmpty() ? completedFuture(CHANGED) : addFields(accepted, terms));
     // The others need no controller, and there may be takedowns among them.
     return PartialWrites.write(
-        documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal);
+            documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal)
+        .thenApply(
+            outcomes ->
+                IntStream.range(0, writes.size())
+                    .mapToObj(i -> refusals.getOrDefault(writes.get(i), outcomes.get(i)))
+                    .toList());
+  }
+
+  /** Gives the puts whose fields are to be added, and notes the answers of those that are not. */
+  private CompletableFuture<List<Write>> screen(
+      List<Write> writes, WriteTerms terms, Map<Write, Outcome> refusals) {
+    List<String> ids =
+        writes.stream().filter(PutValidator::awaitsFields).map(Write::id).distinct().toList();
+    return documents
+        .getWithoutSources(ids, Math.min(terms.timeoutNanos(), LONGEST_WAIT_NANOS))
+        .thenApply(
+            read -> {
+              var standing = new HashMap<String, Outcome>();
+              IntStream.range(0, ids.size()).forEach(i -> standing.put(ids.get(i), read.get(i)));
+              var accepted = new ArrayList<Write>();
+              var written = new HashSet<String>();
+              var takenDown = new HashSet<String>();
+              for (Write write : writes) {
+                boolean first = written.add(write.id());
+                if (write.action() == Action.TAKEDOWN) {
+                  takenDown.add(write.id());
+                } else if (PutValidator.awaitsFields(write)) {
+                  Outcome refusal = refusalOf(write, standing.get(write.id()), first);
+                  if (refusal != null) {
+                    refusals.put(write, refusal);
+                  } else if (!takenDown.contains(write.id())) {
+                    accepted.add(write);
+                  }
+                }
+              }
+              return accepted;
+            });
+  }
+
+  /**
+   * The answer that a put has earned already, if any.
+   *
+   * @param first whether no earlier write of its call could change what was read
+   */
+  private static @Nullable Outcome refusalOf(Write put, @Nullable Outcome read, boolean first) {
+    if (!(read instanceof Outcome.Found(Change held))) {
+      return Outcome.Refused.notYetRestored().equals(read) ? null : read;
+    }
+    if (held.version().takenDown()) {
+      return Outcome.Refused.takenDown(put.id());
+    }
+    boolean isCopy = put.restored() || put.condition() instanceof Condition.Copies;
+    return first && !isCopy ? put.conflictWith(held.head()) : null;
+  }
+
+  private CompletableFuture<Outcome> addFields(List<Write> puts, WriteTerms terms) {
+    return access
+        .remap(
+            collection.id(),
+            IndexChanges.whileAwaited(
+                terms.requester(),
+                mapping ->
+                    PutValidator.extendedFor(
+                        mapping, IndexChanges.latestAliases(access, collection), puts)),
+            Math.min(terms.timeoutNanos(), LONGEST_WAIT_NANOS))
+        .handle(
+            (_, failure) ->
+                failure == null || !access.catalog().isCurrent(collection)
+                    ? CHANGED
+                    : new Outcome.Refused(
+                        reasonOf(failure),
+                        "the document's new fields could not be added: " + failure.getMessage()));
   }
 
   /** The controllers reject new fields only if the nodes have no room for them. */
