@@ -22,6 +22,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.store.OpenOnlySearcher;
 import quillstone.records.erasure.Copies;
 import quillstone.records.erasure.Eraser;
+import quillstone.records.erasure.FolderNamer;
 import quillstone.records.erasure.Purger;
 import quillstone.records.listing.PageReader;
 import quillstone.records.scrolls.ListKeeper;
@@ -94,6 +95,7 @@ final class DataRole {
     loop.execute(new LostFieldsReporter(loop, index, orders)::report);
     BadSectors.zeroIn(machine.folder().log(), settings.store().badSectorAge());
     var log = machine.disk(machine.folder().log());
+    var namer = FolderNamer.start(loop, network.self(), controllers);
     var replica =
         Replica.start(
             loop,
@@ -131,6 +133,7 @@ final class DataRole {
     LOG.info("{} takes searches", network.self());
     var copies = new Copies(index, replica::inUse, replica::trimLog);
     var eraser = Eraser.start(loop, network, copies, replica::watchServing, eraseWithin, metrics);
+    eraser.withholdReportsWhile(namer::isDue);
     controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
     priorities.ifPresent(
         threads -> threads.hurryWith(() -> Math.max(eraser.haste(), index.haste())));

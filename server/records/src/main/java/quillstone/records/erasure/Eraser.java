@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,7 @@ public final class Eraser {
    */
   private final Map<Integer, Long> spells = new TreeMap<>();
 
+  private volatile BooleanSupplier withholds = () -> false;
   private long lastSpell;
   private boolean recovered;
   private ShardSet serving = ShardSet.EMPTY;
@@ -144,6 +146,11 @@ public final class Eraser {
   public double haste() {
     long lateNanos = loop.nanos() - (coveredNanos + periodNanos + spareNanos);
     return passing ? Math.clamp((double) lateNanos / spareNanos, 0, 1) : 0;
+  }
+
+  /** Has it answer no poll while this holds. Any thread may call it. */
+  public void withholdReportsWhile(BooleanSupplier condition) {
+    withholds = condition;
   }
 
   private void noteServing(ShardSet now) {
@@ -232,6 +239,9 @@ public final class Eraser {
   }
 
   private void receive(NodeId from, Ask ask) {
+    if (withholds.getAsBoolean()) {
+      return;
+    }
     var lists = new TreeMap<Integer, OpenTakedowns>();
     ShardSet answered = ShardSet.EMPTY;
     int keys = 0;
