@@ -27,6 +27,8 @@ So the tester's own scene did not repeat: these small nodes had purged again bef
 `aTornFrameWhichMayBeAnyShardsIsCutOffAndHoldsUpNothing` and `norDoTheZerosThatAPowerCutLeaves` failed first.
 They replace a test that appended three zeros and expected the wait. `orIfOnlyItsDamagedFramesHaveIt` now demands that wait, of a disk that really is old.
 
+**Later.** A closed receipt [now stays closed](../stored-erasure.md) whatever a node starts on (`aClosedReceiptStaysSoWhenANodeStartsOnADamagedLog`). What follows only makes new receipts wait.
+
 **Still open.** A node with a damaged frame that is not all zeros, or the folder of an unknown index, cannot tell and is suspected as before. A damaged segment makes it suspect for that index.
 Damage cannot be cut off too: a start that then crashed would leave a log that looks whole beside an index that has more. To date a damaged file against the purge, both `Purged` and `Boot` would have to carry the log's beginning. That was not built.
 `norDoesADamagedFrameThatWasWrittenAfterThePurge` is expected to fail.

@@ -207,7 +207,9 @@ public record Operator(ControlClient client, Requester requester) {
                 throw new IllegalArgumentException(node + " still has replicas: drain it first");
               }
               ShardSet shards = former.shardsOf(node);
-              return declare(new ShardCommand.Purged(node, shards, former.serial()), new Wipe(WipedDisk.ABSENT, shards));
+              return declare(
+                  new ShardCommand.Purged(node, shards, former.serial()),
+                  new Wipe(WipedDisk.ABSENT, shards));
             });
   }
 

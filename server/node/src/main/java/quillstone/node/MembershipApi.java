@@ -69,10 +69,11 @@ final class MembershipApi {
                             .trust(node(asked), asked.parameters().flag("even_if_empty", false))))
             .taking("even_if_empty"),
         Route.of(
-            "POST",
-            "/_cluster/override/wiped/{node}",
-            Access.ADMIN,
-            asked -> wiped(operator, asked)).taking("disk"));
+                "POST",
+                "/_cluster/override/wiped/{node}",
+                Access.ADMIN,
+                asked -> wiped(operator, asked))
+            .taking("disk"));
   }
 
   private static CompletableFuture<Response> wiped(Operator operator, Request asked) {

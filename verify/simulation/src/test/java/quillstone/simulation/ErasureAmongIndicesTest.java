@@ -189,7 +189,6 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
-  @KnownBug("a-deletion-reopens-receipts-that-the-index-had-erased")
   void aReceiptThatEveryMemberHadErasedStaysSoWhenOneIsDeleted() {
     var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
     var _ = closeAReceipt();
@@ -198,6 +197,50 @@ class ErasureAmongIndicesTest {
     s.world.runFor(MANY_PASSES);
 
     assertThat(shownErased()).isNotNull();
+  }
+
+  @Test
+  void soItDoesWithItsLaterTimeIfThatOneJoinedAfterItWasClosed() {
+    Instant beforeTheJoin = closeAReceipt();
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    s.world.runFor(MANY_PASSES);
+    Instant afterTheJoin = shownErased();
+
+    deleteDocketsWithoutAHolder();
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(shownErased()).isEqualTo(afterTheJoin).isAfter(beforeTheJoin);
+  }
+
+  @Test
+  void butNotIfThatOneIsDeletedBeforeItHasErased() {
+    var documents = s.cluster.node(X).front().own().apply(entry("dockets"));
+    var _ = s.world.await(documents.write(List.of(s.put()), 2 * SECONDS));
+    var _ = s.world.await(collections.join(List.of(filings, create("copy", 1)), TERMS));
+    var _ = closeAReceipt();
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+
+    deleteDocketsWithoutAHolder();
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(shownErased()).isNull();
+  }
+
+  @Test
+  void aClosedReceiptStaysSoWhenANodeStartsOnADamagedLog() {
+    NodeId node =
+        purgeDocketsAndStop(
+            (drive, _) -> {
+              FileInfo last = logOn(drive).getLast();
+              drive.flipBit(last.name(), (last.bytes() - 1) * Byte.SIZE);
+            });
+    Instant erased = closeAReceipt();
+
+    dieAsItRestarts(node);
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(s.cluster.register().ledger().shards().formerHolders().byNode()).containsKey(node);
+    assertThat(shownErased()).isEqualTo(erased);
   }
 
   @Test
@@ -331,7 +374,7 @@ class ErasureAmongIndicesTest {
   private boolean saysErased() {
     return holdersOf("filings").stream()
         .map(node -> s.cluster.node(node).boot().store().peek(new Key(filings, ID)))
-        .anyMatch(held -> held.version().external() == Receipt.ERASED_VERSION);
+        .anyMatch(held -> held.version().external() >= Receipt.ERASED_VERSION);
   }
 
   private Instant closeAReceipt() {

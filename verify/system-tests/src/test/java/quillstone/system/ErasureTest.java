@@ -22,8 +22,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.store.disk.DecodedFiles;
 import quillstone.system.harness.Http;
-import quillstone.system.harness.Program;
 import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 import quillstone.testkit.KnownBug;
 

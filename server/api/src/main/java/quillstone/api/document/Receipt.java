@@ -73,6 +73,11 @@ public record Receipt(
     return version.takenDown() && version.external() < ERASED_VERSION;
   }
 
+  /** A takedown's body, without what a closed one notes for the cluster's own use. */
+  static byte[] forClients(Version version, byte[] body) {
+    return isOpen(version) ? body : parse(body).toBytes();
+  }
+
   private static Provenance provenanceIn(JsonNode fields) {
     if (!fields.path("signed").asBoolean(true)) {
       return Provenance.UNSIGNED;
@@ -93,12 +98,12 @@ public record Receipt(
 
   /** The write that takes the id down with this receipt. */
   public Write takedown(String id) {
+    return new Write(Action.TAKEDOWN, id, erased == null ? 0 : ERASED_VERSION, toBytes());
+  }
+
+  private byte[] toBytes() {
     try {
-      return new Write(
-          Action.TAKEDOWN,
-          id,
-          erased == null ? 0 : ERASED_VERSION,
-          JSON.writeValueAsBytes(toJson()));
+      return JSON.writeValueAsBytes(toJson());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -115,7 +115,8 @@ public sealed interface WriteResult {
         if (written.offsite() != null) {
           json.writeBooleanField("offsite", written.offsite());
         }
-        Response.writeRawField(json, "receipt", written.receipt());
+        Response.writeRawField(
+            json, "receipt", Receipt.forClients(written.head().version(), written.receipt()));
       }
     }
   }

@@ -52,7 +52,8 @@ public record DynamicDocuments(
     CompletableFuture<Outcome> refusal =
         screen(writes, terms, refusals)
             .thenCompose(
-                accepted -> accepted.isEmpty() ? completedFuture(CHANGED) : addFields(accepted, terms));
+                accepted ->
+                    accepted.isEmpty() ? completedFuture(CHANGED) : addFields(accepted, terms));
     // The others need no controller, and there may be takedowns among them.
     return PartialWrites.write(
             documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal)

@@ -261,7 +261,13 @@ public final class StatusReport {
     return new Advice(
         node
             + " is away, and new receipts of shards that it once held do not say erased while its disk may have the text",
-        ": %s wipe its disk and run `quillstone override wiped %s%s`".formatted(remedy, node, ledger.shards().formerHolders().replacedByNode().containsKey(node) ? " --absent" : ""),
+        ": %s wipe its disk and run `quillstone override wiped %s%s`"
+            .formatted(
+                remedy,
+                node,
+                ledger.shards().formerHolders().replacedByNode().containsKey(node)
+                    ? " --absent"
+                    : ""),
         List.of(node));
   }
 

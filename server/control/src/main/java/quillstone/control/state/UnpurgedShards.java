@@ -47,6 +47,20 @@ public final class UnpurgedShards {
             remains -> mayBeOf(identity, names, remains) ? ShardSet.EMPTY : remains.shards()));
   }
 
+  /**
+   * Those of them that may not have been purged since their deletion. The others are suspected only
+   * because a node has started on what may be a copy from before, which erasure does not cover.
+   */
+  public static ShardSet neverPurgedOf(int lineage, ClusterState state) {
+    List<Remains> remains = state.catalog().remains();
+    ShardSet unpurged = of(lineage, state);
+    boolean mayHaveForgotten =
+        remains.stream().mapToInt(UnpurgedShards::weightOf).sum() > MAX_WEIGHT / 2;
+    return mayHaveForgotten
+        ? unpurged
+        : unpurged.intersect(ShardSet.unionOf(remains, Remains::shards));
+  }
+
   private static boolean mayBeOf(LineageIdentity identity, List<String> names, Remains remains) {
     LineageIdentity theirs = remains.identity();
     return remains.names().stream().anyMatch(names::contains)

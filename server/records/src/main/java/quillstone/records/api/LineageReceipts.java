@@ -18,18 +18,19 @@ import quillstone.api.index.Indices;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.UnpurgedShards;
 import quillstone.http.ApiException;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
-import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.records.erasure.ClearedShards;
 
 /**
- * Makes receipts speak for their whole lineage. A stored one says erased for good, but a collection
- * that is joined later may still have the text. Thread-safe.
+ * Makes receipts speak for their whole lineage. A stored one says erased for good of the members
+ * that it names, but a collection that is joined later may still have the text. Thread-safe.
  */
 public record LineageReceipts(
     Supplier<ClusterState> states, Function<CollectionEntry, Documents> documents) {
@@ -98,24 +99,46 @@ public record LineageReceipts(
   }
 
   /**
-   * Gives the changes, which were just read from the collection, with each receipt erased as late
-   * as the last member's, or not at all if that is not known.
+   * Gives the changes, which were just read from the collection, as clients are shown them. A
+   * receipt that {@linkplain ClearedShards speaks for} the whole lineage stays as it is. Any other
+   * is erased as late as the last member's, or not at all if that is not known.
    */
   public CompletableFuture<List<Change>> qualify(CollectionEntry read, List<Change> changes) {
     ClusterState state = states.get();
-    CollectionCatalog catalog = state.catalog();
-    CollectionEntry own = catalog.ownerOf(read.id());
-    if (own == null || mayHideText(state, own)) {
+    CollectionEntry own = state.catalog().ownerOf(read.id());
+    if (own == null) {
       return completedFuture(changes.stream().map(LineageReceipts::reopened).toList());
     }
-    CompletableFuture<List<Change>> steps = completedFuture(changes);
-    for (CollectionEntry other : catalog.membersOf(own.lineage())) {
-      if (other.id() != own.id()) {
-        steps =
-            steps.thenCompose(soFar -> compare(documents.apply(other), new ArrayList<>(soFar), 0));
-      }
+    List<CollectionEntry> others =
+        state.catalog().membersOf(own.lineage()).stream()
+            .filter(member -> member.id() != own.id())
+            .toList();
+    boolean mayHideText = mayHideText(state, own);
+    if (others.isEmpty() && !mayHideText) {
+      return completedFuture(changes);
     }
-    return steps;
+    ShardSet needed = ClearedShards.neededIn(state, own.lineage());
+    int[] places =
+        IntStream.range(0, changes.size())
+            .filter(i -> saysErased(changes.get(i)))
+            .filter(i -> !ClearedShards.of(changes.get(i)).containsAll(needed))
+            .toArray();
+    List<Change> outgrown = IntStream.of(places).mapToObj(changes::get).toList();
+    CompletableFuture<List<Change>> steps =
+        completedFuture(
+            mayHideText ? outgrown.stream().map(LineageReceipts::reopened).toList() : outgrown);
+    for (CollectionEntry other : others) {
+      steps =
+          steps.thenCompose(soFar -> compare(documents.apply(other), new ArrayList<>(soFar), 0));
+    }
+    return steps.thenApply(
+        compared -> {
+          var shown = new ArrayList<>(changes);
+          for (int i = 0; i < places.length; i++) {
+            shown.set(places[i], compared.get(i));
+          }
+          return shown;
+        });
   }
 
   /**

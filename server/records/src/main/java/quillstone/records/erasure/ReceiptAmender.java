@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.UnpurgedShards;
@@ -43,6 +44,9 @@ final class ReceiptAmender {
 
   /** Of each lineage. Replicas report the first ids too, so the members' lists overlap. */
   private static final int MAX_SHARED_IDS = 50_000;
+
+  /** What a round writes into the receipts of one lineage. */
+  private record Closing(Instant erased, @Nullable ShardSet cleared) {}
 
   private final Loop loop;
   private final Function<CollectionEntry, Documents> documents;
@@ -92,7 +96,7 @@ final class ReceiptAmender {
                         state.catalog().standbysOf(collection.id()),
                         ids,
                         (_, _) -> true,
-                        erased));
+                        new Closing(erased, ClearedShards.in(state, collection.lineage()))));
       } else {
         var clean = shared.computeIfAbsent(collection.lineage(), _ -> new TreeMap<>());
         ids.forEach(id -> clean.computeIfAbsent(id, _ -> new HashSet<>()).add(collection.id()));
@@ -118,7 +122,7 @@ final class ReceiptAmender {
                         state.catalog().offsite().standbysOf(lineage.getKey()),
                         List.copyOf(clean.keySet()),
                         (member, id) -> clean.getOrDefault(id, Set.of()).contains(member.id()),
-                        erased));
+                        new Closing(erased, ClearedShards.in(state, lineage.getKey()))));
       }
     }
     return steps;
@@ -138,7 +142,7 @@ final class ReceiptAmender {
       List<Standby> standbys,
       List<String> ids,
       BiPredicate<CollectionEntry, String> isClean,
-      Instant erased) {
+      Closing closing) {
     if (ids.isEmpty() || standbys.stream().anyMatch(silent::contains)) {
       return completedFuture(null);
     }
@@ -157,14 +161,14 @@ final class ReceiptAmender {
                     members,
                     reads.stream().map(read -> read.join().get(place)).toList(),
                     isClean,
-                    erased,
+                    closing,
                     writes);
               }
               return writeOnceOffsite(writes, standbys);
             },
             loop)
         .thenComposeAsync(
-            _ -> amend(members, standbys, ids.subList(some.size(), ids.size()), isClean, erased),
+            _ -> amend(members, standbys, ids.subList(some.size(), ids.size()), isClean, closing),
             loop);
   }
 
@@ -173,7 +177,7 @@ final class ReceiptAmender {
       List<CollectionEntry> members,
       List<Outcome> read,
       BiPredicate<CollectionEntry, String> isClean,
-      Instant erased,
+      Closing closing,
       Map<CollectionEntry, List<Write>> writes) {
     List<Change> held =
         read.stream()
@@ -195,15 +199,25 @@ final class ReceiptAmender {
                 i ->
                     held.get(i).version().takenDown()
                         && (saysErased(held.get(i)) || isClean.test(members.get(i), id)));
+    ShardSet all = ShardSet.unionOf(members, CollectionEntry::shards);
     for (int i = 0; i < held.size(); i++) {
-      boolean reached = held.get(i).version().takenDown();
-      if (!reached || (gone && !saysErased(held.get(i)))) {
-        Receipt receipt = Receipt.parse((reached ? held.get(i) : takedown).body());
-        writes
-            .computeIfAbsent(members.get(i), _ -> new ArrayList<>())
-            .add(receipt.withErased(gone ? erased : null).takedown(id));
+      Change own = held.get(i);
+      Write write = null;
+      if (!own.version().takenDown()) {
+        write = Receipt.parse(takedown.body()).withErased(null).takedown(id);
+      } else if (gone && (!saysErased(own) || isOutgrown(own, all, members.size()))) {
+        Receipt closed = Receipt.parse(own.body()).withErased(closing.erased);
+        write = ClearedShards.replacing(own, closed, closing.cleared);
+      }
+      if (write != null) {
+        writes.computeIfAbsent(members.get(i), _ -> new ArrayList<>()).add(write);
       }
     }
+  }
+
+  /** Whether a member has joined since it was closed, for which it does not speak yet. */
+  private static boolean isOutgrown(Change closed, ShardSet all, int members) {
+    return members > 1 && !ClearedShards.of(closed).containsAll(all);
   }
 
   private CompletableFuture<Void> writeOnceOffsite(

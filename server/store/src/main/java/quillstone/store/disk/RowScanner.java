@@ -29,7 +29,13 @@ public final class RowScanner {
 
   /** A row that passes its checksum, and where it lies. */
   public record Row(
-      int number, VersionKey key, int doc, Version version, BodyPlace place, long start, long end) {}
+      int number,
+      VersionKey key,
+      int doc,
+      Version version,
+      BodyPlace place,
+      long start,
+      long end) {}
 
   private final Section section;
   private final long size;

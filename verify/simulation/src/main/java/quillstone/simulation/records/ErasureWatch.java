@@ -118,7 +118,7 @@ public final class ErasureWatch {
     Key key = change.key();
     if (change.action() == Action.TAKEDOWN) {
       rollbacksBefore.putIfAbsent(key, rollbacks());
-      if (change.version().external() == Receipt.ERASED_VERSION) {
+      if (change.version().external() >= Receipt.ERASED_VERSION) {
         erased.add(key);
       }
     }
