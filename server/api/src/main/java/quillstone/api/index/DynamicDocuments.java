@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +47,7 @@ public record DynamicDocuments(
     if (writes.stream().noneMatch(PutValidator::awaitsFields)) {
       return documents.write(writes, terms);
     }
-    Map<Write, Outcome> refusals = new IdentityHashMap<>();
+    var refusals = new HashMap<Integer, Outcome>();
     CompletableFuture<Outcome> refusal =
         screen(writes, terms, refusals)
             .thenCompose(
@@ -60,13 +59,13 @@ public record DynamicDocuments(
         .thenApply(
             outcomes ->
                 IntStream.range(0, writes.size())
-                    .mapToObj(i -> refusals.getOrDefault(writes.get(i), outcomes.get(i)))
+                    .mapToObj(i -> refusals.getOrDefault(i, outcomes.get(i)))
                     .toList());
   }
 
-  /** Gives the puts whose fields are to be added, and notes the answers of those that are not. */
+  /** Gives the puts whose fields are to be added, and notes by place the answers of the others. */
   private CompletableFuture<List<Write>> screen(
-      List<Write> writes, WriteTerms terms, Map<Write, Outcome> refusals) {
+      List<Write> writes, WriteTerms terms, Map<Integer, Outcome> refusals) {
     List<String> ids =
         writes.stream().filter(PutValidator::awaitsFields).map(Write::id).distinct().toList();
     return documents
@@ -78,14 +77,15 @@ public record DynamicDocuments(
               var accepted = new ArrayList<Write>();
               var written = new HashSet<String>();
               var takenDown = new HashSet<String>();
-              for (Write write : writes) {
+              for (int place = 0; place < writes.size(); place++) {
+                Write write = writes.get(place);
                 boolean first = written.add(write.id());
                 if (write.action() == Action.TAKEDOWN) {
                   takenDown.add(write.id());
                 } else if (PutValidator.awaitsFields(write)) {
                   Outcome refusal = refusalOf(write, standing.get(write.id()), first);
                   if (refusal != null) {
-                    refusals.put(write, refusal);
+                    refusals.put(place, refusal);
                   } else if (!takenDown.contains(write.id())) {
                     accepted.add(write);
                   }
