@@ -4,8 +4,23 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The named values in a request's URL. */
-public record Parameters(Map<String, String> values) implements Values {
+/**
+ * The named values in a request's URL.
+ *
+ * @param refusal what they have earned, if the route {@linkplain Route#checkingParametersInHandler
+ *     leaves that to its handler}
+ */
+public record Parameters(Map<String, String> values, @Nullable ApiException refusal)
+    implements Values {
+  public Parameters(Map<String, String> values) {
+    this(values, null);
+  }
+
+  public void requireSupported() {
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
 
   @Override
   public @Nullable String text(String name) {

@@ -32,6 +32,9 @@ public record Route(
 
   private static final String ANY_PARAMETER = "*";
 
+  /** Among the parameters, it stands for {@link #checkingParametersInHandler}. */
+  static final String CHECKED_IN_HANDLER = "?";
+
   /** The time that a request has, unless its body names another. */
   public interface Timeout {
     Duration of(Parameters url, long elapsedMillis);
@@ -86,8 +89,13 @@ public record Route(
     return taking(ANY_PARAMETER);
   }
 
+  /** For a handler that must hear of every request. It calls {@link Parameters#requireSupported}. */
+  public Route checkingParametersInHandler() {
+    return taking(CHECKED_IN_HANDLER);
+  }
+
   boolean takes(String parameter) {
-    return parameters.contains(parameter) || parameters.contains(ANY_PARAMETER);
+    return (parameters.contains(parameter) && !parameter.equals(CHECKED_IN_HANDLER)) || parameters.contains(ANY_PARAMETER);
   }
 
   /** Also admits callers with this access. */

@@ -73,10 +73,22 @@ final class RouteTable {
       if (path.endsWith("{id}") && target.path().endsWith("/")) {
         throw Target.unescapedSlash(target.path());
       }
+      try {
+        return bindSupported(target);
+      } catch (ApiException refusal) {
+        if (route.parameters().contains(Route.CHECKED_IN_HANDLER)) {
+          return new Parameters(Map.of(), refusal);
+        }
+        throw refusal;
+      }
+    }
+
+    private Parameters bindSupported(Target target) {
       for (String name : target.query().keySet()) {
         if (!route.takes(name) && !ALWAYS_ACCEPTED.contains(name)) {
           var taken = new TreeSet<>(route.parameters());
           taken.addAll(ALWAYS_ACCEPTED);
+          taken.remove(Route.CHECKED_IN_HANDLER);
           throw ApiException.badRequest(
               "request [%s] contains unsupported parameter: [%s]. It takes %s"
                   .formatted(target.path(), name, taken));

@@ -33,12 +33,12 @@ class ImpliedJoinsTest {
               "POST /_aliases",
               "{'actions':[{'add':{'index':'empty','alias':'former'}},{'add':{'index':'empty','alias':'other'}}]}"));
       calls.ok("PUT /other", "");
-      refused(calls.send("POST /_reindex", "{'source':{'index':'live'},'dest':{'index':'other'}}"));
-      refused(calls.send("POST /_reindex", "{'source':{'index':'other'},'dest':{'index':'live'}}"));
       refused(
           calls.send(
               "POST /_aliases",
               "{'actions':[{'remove':{'index':'live','alias':'moving'}},{'add':{'index':'other','alias':'moving'}}]}"));
+      refused(calls.send("POST /_reindex", "{'source':{'index':'live'},'dest':{'index':'other'}}"));
+      refused(calls.send("POST /_reindex", "{'source':{'index':'other'},'dest':{'index':'live'}}"));
       assertThat(calls.ids("live", "")).containsExactly("1");
 
       calls.ok("POST /live,other/_lineage", "");

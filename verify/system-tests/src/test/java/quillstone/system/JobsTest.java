@@ -148,6 +148,7 @@ class JobsTest {
   void aReindexThatWakesAfterTheMoveUndoesNoWrite() {
     one.ok("PUT /dozed", "{'aliases':{'dozing':{}}}");
     one.ok("PUT /woken", "");
+    one.ok("POST /dozed,woken/_lineage", "");
     List.of("edited", "deleted").forEach(id -> one.ok("PUT /dozing/_doc/" + id, "{'n':1}"));
     String body = "{'source':{'index':'dozed'},'dest':{'index':'woken'},'conflicts':'proceed'}";
 

@@ -1,5 +1,6 @@
 package quillstone.api.document;
 
+import quillstone.model.document.Action;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ import quillstone.model.document.WriteTerms;
 final class BulkRun {
   /** Of a bulk that mixes takedowns with other actions, this share of the time is theirs alone. */
   static final int TAKEDOWNS_DIVISOR = 4;
+
+  private record Target(int index, String id) {}
 
   private final Indices indices;
   private final UpdateRoom room;
@@ -144,6 +147,56 @@ final class BulkRun {
   }
 
   private CompletableFuture<Void> send(int tries) {
+    CompletableFuture<Void> checked = refuseDeletesThatAliasesWouldOutlast();
+    boolean atOnce = tries == 1 && checked.isDone();
+    return checked.thenCompose(_ -> sendChecked(tries, atOnce));
+  }
+
+  /** See {@link AliasDeletes}. */
+  private CompletableFuture<Void> refuseDeletesThatAliasesWouldOutlast() {
+    var placesByName = new LinkedHashMap<String, List<Integer>>();
+    for (int i = 0; i < items.size(); i++) {
+      if (results[i] == null
+          && items.get(i) instanceof Valid valid
+          && valid.write().action() == Action.DELETE
+          && !valid.name().equals(valid.index().name())) {
+        placesByName.computeIfAbsent(valid.name(), _ -> new ArrayList<>()).add(i);
+      }
+    }
+    var checks = new ArrayList<CompletableFuture<?>>();
+    placesByName.forEach(
+        (name, places) ->
+            checks.add(
+                AliasDeletes.of(indices.known(), name, sendable(places.getFirst()).index(), clock)
+                    .refusalsOf(
+                        places.stream().map(i -> ((Valid) items.get(i)).write()).toList(),
+                        () -> Math.max(1, leftNanos() / 2))
+                    .thenAccept(
+                        refusals -> refusals.forEach((i, no) -> results[places.get(i)] = no))));
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A delete that is to be sent again must not come after the later actions of its id. */
+  private void refuseThoseBehindUnchecked() {
+    var unchecked = new HashMap<Target, Failed>();
+    for (int i = 0; i < items.size(); i++) {
+      if (results[i] instanceof Failed failed && failed.isPassing()) {
+        unchecked.computeIfAbsent(targetAt(i), _ -> failed.ofLaterActions());
+      } else if (!unchecked.isEmpty()
+          && results[i] == null
+          && items.get(i) instanceof Sendable later
+          && !later.isTakedown()) {
+        results[i] = unchecked.get(targetAt(i));
+      }
+    }
+  }
+
+  private Target targetAt(int place) {
+    return new Target(sendable(place).index().entry().id(), sendable(place).id());
+  }
+
+  private CompletableFuture<Void> sendChecked(int tries, boolean atOnce) {
+    refuseThoseBehindUnchecked();
     refuseThoseBehindUnsent();
     var placesById = new LinkedHashMap<Integer, List<Integer>>();
     for (int i = 0; i < items.size(); i++) {
@@ -152,7 +205,7 @@ final class BulkRun {
       }
     }
     WriteTerms left =
-        terms.withTimeout(tries == 1 ? terms.timeoutNanos() - reservedNanos : leftNanos());
+        terms.withTimeout(atOnce ? terms.timeoutNanos() - reservedNanos : Math.max(1, leftNanos()));
     return CompletableFuture.allOf(
             placesById.values().stream()
                 .map(places -> send(places, left))
@@ -211,11 +264,10 @@ final class BulkRun {
 
   /** An item can fail after it was stored, if a swap cannot take it along. */
   private void refuseOutdatedBehindFailed() {
-    record Target(int index, String id) {}
     var failures = new HashMap<Target, Failed>();
     for (int i = 0; i < items.size(); i++) {
       if (results[i] instanceof Failed failed && failed.isPassing()) {
-        var target = new Target(sendable(i).index().entry().id(), sendable(i).id());
+        var target = targetAt(i);
         if (!failed.indexChanged()) {
           failures.computeIfAbsent(target, _ -> failed.ofLaterActions());
         } else if (!isTakedown(i)) {

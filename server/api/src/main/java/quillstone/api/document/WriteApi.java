@@ -1,5 +1,8 @@
 package quillstone.api.document;
 
+import quillstone.model.document.Action;
+import quillstone.api.index.IndexNames;
+import java.util.Map;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,6 +29,9 @@ public final class WriteApi {
 
   private static final Response OVERLOADED =
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
+
+  private static final CompletableFuture<Map<Integer, WriteResult>> NO_REFUSAL =
+      CompletableFuture.completedFuture(Map.of());
 
   private final Indices indices;
   private final UpdateRoom room;
@@ -144,10 +150,21 @@ public final class WriteApi {
           Index index =
               names.toWrite(request.parameters().text("index"), request.caller(), takedown);
           Write write = TimedAnalysis.ofOne(request, () -> build.apply(new Writes(index)));
-          return store
-              .apply(request, index, write)
-              .thenApply(outcome -> respond(index, write.id(), WriteResult.of(write, outcome)));
+          return refusalOf(request, names, index, write)
+              .thenCompose(
+                  refusal ->
+                      refusal.isEmpty()
+                          ? store.apply(request, index, write).thenApply(outcome -> respond(index, write.id(), WriteResult.of(write, outcome)))
+                          : CompletableFuture.completedFuture(respond(index, write.id(), refusal.values().iterator().next())));
         });
+  }
+
+  private static CompletableFuture<Map<Integer, WriteResult>> refusalOf(
+      Request request, IndexNames names, Index index, Write write) {
+    return write.action() == Action.DELETE
+        ? AliasDeletes.of(names, request.parameters().required("index"), index, request.clock()::nanos)
+            .refusalsOf(List.of(write), () -> Timeouts.remainingNanos(request, 1) / 2)
+        : NO_REFUSAL;
   }
 
   private static Response respond(Index index, String id, WriteResult result) {

@@ -162,6 +162,16 @@ public final class IndexNames {
             .formatted(name));
   }
 
+  /** The open indices that the name stands for apart from this one, with its filters. */
+  public List<Index> besides(String name, Index index) {
+    List<Index> all = byName.getOrDefault(name, List.of());
+    return all.size() < 2
+        ? List.of()
+        : all.stream()
+            .filter(other -> other.entry().id() != index.entry().id() && other.entry().isOpen())
+            .toList();
+  }
+
   /** For a call that changes whatever a search of these names finds. */
   public List<Index> toChange(IndexSelection selection, Caller caller) {
     return opened(resolve(selection, Purpose.CHANGE, caller)).stream()

@@ -1,5 +1,8 @@
 package quillstone.control.server;
 
+import quillstone.model.schema.CollectionEntry;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.ReplacedIndices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +57,7 @@ public final class Caretaker {
   private @Nullable String objection;
   private long ticksLed;
   private boolean busy;
+  private final ReplacedIndices replaced = new ReplacedIndices();
   private final MoveProgress progress = new MoveProgress();
   private List<String> obstacles = List.of();
   private Map<NodeId, ShardSet> moves = Map.of();
@@ -110,6 +114,13 @@ public final class Caretaker {
     } else if (leading && ledger != null) {
       keepRecords(ledger.shards());
       endHolds(ledger);
+    }
+    CollectionEntry due =
+        ledger == null ? null : replaced.due(ledger, attendance::vitalsOf, loop.nanos());
+    if (leading && due != null) {
+      LOG.info("Deleting [{}], which a swap has replaced", due.name());
+      propose.accept(
+          new Command.OnCollections(CollectionCommand.Rename.deleting(List.of(due.id()))));
     }
     // A new leader may itself have been cut off, so every node first gets time to be heard.
     boolean knowsWhoIsAlive = ticksLed * settings.heartbeatNanos() > settings.silenceNanos();

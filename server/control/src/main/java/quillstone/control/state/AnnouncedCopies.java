@@ -1,5 +1,6 @@
 package quillstone.control.state;
 
+import static quillstone.model.schema.CopyRecord.Announced.UNKNOWN;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,10 @@ final class AnnouncedCopies {
   /**
    * Those that keep a name from going from the one collection to the other. Along a whole copy the
    * catch-up carries everything, whatever has become of a later reindex.
+   *
+   * @param leaving whether the first loses the name, and not just its writes
    */
-  static List<Announced> between(CopyRecord copies, int from, int to) {
+  static List<Announced> between(CopyRecord copies, int from, int to, boolean leaving) {
     if (copies.areKin(from, to)) {
       Copy edge = copies.edge(from, to);
       return copies.announced().stream()
@@ -35,6 +38,12 @@ final class AnnouncedCopies {
     }
     var unreached = new ArrayList<>(copies.announced());
     var arriving = new ArrayList<Announced>();
+    for (Announced each : unreached) {
+      if (each.links(UNKNOWN, to) || (leaving && each.links(from, UNKNOWN))) {
+        arriving.add(each);
+      }
+    }
+    unreached.removeIf(each -> each.source() == UNKNOWN || each.target() == UNKNOWN);
     for (var reached = new ArrayDeque<>(List.of(from)); !reached.isEmpty(); ) {
       int next = reached.remove();
       Predicate<Announced> leaves = each -> copies.areKin(each.source(), next);
@@ -71,8 +80,8 @@ final class AnnouncedCopies {
     withdraw(begin.run().token());
     all.removeIf(
         each ->
-            each.target() == begin.target()
-                && begin.sources().contains(each.source())
+            (each.target() == begin.target() || each.target() == UNKNOWN)
+                && (begin.sources().contains(each.source()) || each.source() == UNKNOWN)
                 && (selection == Run.EVERYTHING
                     || selection == each.run().selection()
                     || each.run().selection() == Run.UNREAD));

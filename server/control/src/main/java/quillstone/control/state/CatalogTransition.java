@@ -122,7 +122,9 @@ final class CatalogTransition implements OffsiteDraft.Views {
           case UncheckedRename rename -> rename(rename);
           case AnnounceCopy announce -> {
             copies.announced().add(announce);
-            yield shardsOf(announce.target());
+            yield announce.target() == Announced.UNKNOWN
+                ? ShardSet.unionOf(announce.sources(), this::shardsOf)
+                : shardsOf(announce.target());
           }
           case WithdrawCopy(int target, long token) -> {
             copies.announced().withdraw(token);
@@ -146,8 +148,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
               entry(id).routed() ? ShardSet.EMPTY : renew(List.of(entry(id).asRouted()));
           case Track track -> track(track);
           case Template template -> keep(template);
-          case Shut(List<Integer> ids, boolean shut) ->
-              renew(ids.stream().map(id -> entry(id).withShut(shut)).toList());
+          case Shut(List<Integer> ids, boolean shut) -> shut(ids, shut);
         };
     Ledger after =
         changed.isEmpty() && !(command instanceof Template)
@@ -212,7 +213,8 @@ final class CatalogTransition implements OffsiteDraft.Views {
       return; // The creator learns why when it goes on to publish them.
     }
     List<AliasChange.Move> moves = change.moves();
-    if (moves.stream().allMatch(AliasChange.Move::plain)) {
+    if (moves.stream().allMatch(AliasChange.Move::plain)
+        && moves.equals(change.movesAt(before.featureVersion()))) {
       var _ =
           new NameGate(catalog(), actions, before.featureVersion())
               .record(new Rename(actions, false), nextView(), copies);
@@ -332,14 +334,34 @@ final class CatalogTransition implements OffsiteDraft.Views {
       new RestoredCopies(LineageIdentities.in(before)).accept(rename, standings);
     }
     var gate = new NameGate(before.catalog(), rename.actions(), before.featureVersion());
-    return rename(rename.actions(), gate.record(rename, nextView(), copies));
+    boolean keeps =
+        !rename.forced() && before.featureVersion() >= FeatureVersion.REPLACED_INDICES;
+    Set<Integer> others = gate.record(rename, nextView(), copies);
+    Set<Integer> kept = keeps ? gate.uncopied() : Set.of();
+    kept.forEach(id -> copies.relate(id, was -> was.asReplaced(true)));
+    return rename(rename.actions(), others, kept);
   }
 
-  /** Moves the others to the same view. */
-  private ShardSet rename(List<Alias.Action> actions, Set<Integer> others) {
+  /** Whoever opens a replaced collection wants to keep it. */
+  private ShardSet shut(List<Integer> ids, boolean shut) {
+    ids.stream()
+        .filter(id -> !shut && before.catalog().copies().relative(id).replaced())
+        .forEach(id -> copies.relate(id, was -> was.asReplaced(false)));
+    return renew(ids.stream().map(id -> entry(id).withShut(shut)).toList());
+  }
+
+  /**
+   * Moves the others to the same view.
+   *
+   * @param kept those of the deleted ones that become {@link ReplacedIndices} instead
+   */
+  private ShardSet rename(List<Alias.Action> actions, Set<Integer> others, Set<Integer> kept) {
     AliasChange change = check.changeOf(actions);
     change.updateFormerNames(formerNames, leftBehind);
-    List<CollectionEntry> affected = change.affected();
+    List<CollectionEntry> affected =
+        change.affected().stream()
+            .map(it -> kept.contains(it.id()) ? ReplacedIndices.keep(it.id(), before.catalog(), change) : it)
+            .toList();
     ShardSet changed =
         renew(Stream.concat(others.stream().map(this::entry), affected.stream()).toList());
     affected.stream()
@@ -349,7 +371,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
   }
 
   private ShardSet rename(UncheckedRename rename) {
-    ShardSet changed = rename(rename.actions(), Set.of());
+    ShardSet changed = rename(rename.actions(), Set.of(), Set.of());
     for (int copy : new TreeSet<>(rename.caughtUp().keySet())) {
       changed = changed.union(swap(copy, requireNonNull(entry(copy).origin()).source()));
     }

@@ -169,7 +169,9 @@ public sealed interface CollectionCommand {
   record AnnounceCopy(List<Integer> sources, int target, Copy.Run run)
       implements CollectionCommand {}
 
-  /** Takes back an {@link AnnounceCopy}. It is safe if it is applied late or twice. */
+  /**
+   * Takes back an {@link AnnounceCopy}. Only an earlier release gives it, and its log still replays.
+   */
   @Tag(41)
   record WithdrawCopy(int target, long token) implements CollectionCommand {}
 

@@ -1,5 +1,6 @@
 package quillstone.control.state;
 
+import static quillstone.model.schema.CopyRecord.Announced.UNKNOWN;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -171,7 +172,9 @@ final class CopyRecordDraft {
         staleCopies.stale(name -> holding.containsKey(name) || left.containsKey(name), listed),
         before.firstRecorded(),
         announced.matching(
-            each -> kept.contains(each.source()) && entries.containsKey(each.target())));
+            each ->
+                (each.source() == UNKNOWN || kept.contains(each.source()))
+                    && (each.target() == UNKNOWN || entries.containsKey(each.target()))));
   }
 
   private Relative relative(int id) {

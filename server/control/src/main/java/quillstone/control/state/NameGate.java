@@ -124,13 +124,17 @@ public final class NameGate {
     return List.copyOf(replacements);
   }
 
-  /** Whether a collection is to be deleted in favour of one that is no whole copy of it. */
-  public boolean dropsUncopied() {
-    return !replacements.isEmpty()
-        || passes.stream()
-            .filter(pass -> pass.deliberate && change.deleted().contains(pass.from))
-            .map(this::edgeFor)
-            .anyMatch(edge -> edge != null && !edge.whole());
+  /** The collections that are to be deleted in favour of one that is no whole copy of them. */
+  public Set<Integer> uncopied() {
+    var ids = new TreeSet<Integer>();
+    replacements.forEach(next -> ids.add(next.from));
+    for (Pass pass : passes) {
+      Copy edge = pass.deliberate && change.deleted().contains(pass.from) ? edgeFor(pass) : null;
+      if (edge != null && !edge.whole()) {
+        ids.add(pass.from);
+      }
+    }
+    return ids;
   }
 
   /** Whether another name passes the other way. */
@@ -158,7 +162,7 @@ public final class NameGate {
     return Stream.of(
             passes.stream().map(this::obstacleTo),
             actions.stream().map(this::obstacleTo),
-            announcedOnTheWay().stream().map(each -> unfinishedIn(each.target())))
+            announcedOnTheWay().stream().map(this::obstacleOf))
         .flatMap(each -> each)
         .filter(Objects::nonNull)
         .findFirst()
@@ -332,7 +336,7 @@ public final class NameGate {
       return home;
     }
     return copies.from(home).stream()
-        .filter(NameGate::lackedNothing)
+        .filter(Copy::hasCaughtUp)
         .filter(
             edge ->
                 copies.from(edge.target()).stream()
@@ -340,10 +344,6 @@ public final class NameGate {
         .map(Copy::target)
         .findFirst()
         .orElse(home);
-  }
-
-  private static boolean lackedNothing(Copy edge) {
-    return edge.stage() == Stage.CHECKED || edge.stage() == Stage.FOLLOWED;
   }
 
   /** Where a coordinator that has missed this change may still take the name to lead. */
@@ -386,7 +386,7 @@ public final class NameGate {
     Copy edge = wayOf(pass);
     String to = nameOf(pass.to);
     if (!catalog.isListed(pass.from)) {
-      return edge != null && lackedNothing(edge)
+      return edge != null && edge.hasCaughtUp()
           ? null
           : "[%s] last stood for an index that has been deleted, and [%s] may lack its latest writes: restore that from a backup"
               .formatted(pass.name, to);
@@ -402,8 +402,20 @@ public final class NameGate {
 
   private List<CopyRecord.Announced> announcedOnTheWay() {
     return (copies.announced().isEmpty() ? Stream.<Succession>empty() : successions.stream())
-        .flatMap(next -> AnnouncedCopies.between(copies, next.from, next.to).stream())
+        .flatMap(next -> AnnouncedCopies.between(copies, next.from, next.to, isLeaving(next)).stream())
         .toList();
+  }
+
+  private boolean isLeaving(Succession next) {
+    List<Integer> before = idsOf(homes.holders(next.name));
+    return (before.isEmpty() || before.contains(next.from))
+        && !idsOf(change.holders(next.name)).contains(next.from);
+  }
+
+  private String obstacleOf(CopyRecord.Announced refused) {
+    return refused.target() == CopyRecord.Announced.UNKNOWN
+        ? "a reindex of the index that the name would leave has not ended well, since it had no target: correct it, and run it again"
+        : unfinishedIn(refused.target());
   }
 
   private String unfinishedIn(int target) {

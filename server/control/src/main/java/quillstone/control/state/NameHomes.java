@@ -83,7 +83,7 @@ public final class NameHomes {
   }
 
   /** The one of its holders that writes through the name go to, if there is one. */
-  static List<Integer> writersOf(String name, List<CollectionEntry> holders) {
+  public static List<Integer> writersOf(String name, List<CollectionEntry> holders) {
     var writers = new ArrayList<Integer>();
     for (CollectionEntry holder : holders) {
       Alias alias = holder.aliases().get(name);

@@ -75,6 +75,15 @@ public final class FeatureVersion {
   /** From here on a lineage settles without its standbys, and knows whose takedowns it lacks. */
   public static final int COVERAGE = 9;
 
+  /** From here on a refused reindex is on record even if one of its two sides is unknown. */
+  public static final int REFUSED_COPIES = 9;
+
+  /** From here on an alias's takedowns follow its writes to another index. */
+  public static final int WRITE_MOVES = 9;
+
+  /** From here on an index that is deleted in favour of no whole copy is kept for a while. */
+  public static final int REPLACED_INDICES = 9;
+
   /** From here on the record of copies says whether a reindex made up external versions. */
   public static final int PLAIN_COPIES = 9;
 

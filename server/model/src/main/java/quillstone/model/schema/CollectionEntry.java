@@ -99,6 +99,10 @@ public record CollectionEntry(
         spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin, shut, routed);
   }
 
+  public CollectionEntry with(CollectionSpec renamed) {
+    return new CollectionEntry(renamed, phase, lineage, revision, createdMillis, aliases, origin, shut);
+  }
+
   public CollectionEntry withShut(boolean now) {
     return new CollectionEntry(
         spec, phase, lineage, revision, createdMillis, aliases, origin, now, routed);

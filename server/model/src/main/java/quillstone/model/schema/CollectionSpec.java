@@ -1,5 +1,6 @@
 package quillstone.model.schema;
 
+import java.util.function.Predicate;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.wire.Added;
@@ -12,6 +13,9 @@ import quillstone.model.wire.Added;
  */
 public record CollectionSpec(
     String name, int shardCount, Mapping mapping, @Added(9) int firstShard) {
+  /** The controllers' log replays by it, so it can never change. */
+  private static final int KEPT_OF_NAME = 200;
+
   public CollectionSpec {
     if (firstShard < 0 || firstShard > ShardSet.END - ShardSet.MAX_SHARDS) {
       throw new IllegalArgumentException("a shard's number cannot be " + firstShard);
@@ -34,6 +38,27 @@ public record CollectionSpec(
 
   public CollectionSpec with(Mapping other) {
     return new CollectionSpec(name, shardCount, other, firstShard);
+  }
+
+  /** The same under a name of its own, as it is kept once a swap has replaced it. */
+  public CollectionSpec replaced(Predicate<String> taken) {
+    String kept = replacedPrefix() + name.substring(0, Math.min(name.length(), KEPT_OF_NAME));
+    while (taken.test(kept)) {
+      kept += "-";
+    }
+    return new CollectionSpec(kept, shardCount, mapping, firstShard);
+  }
+
+  /** Whether it has the same shards, and the same name unless either has been replaced. */
+  public boolean isSameCollectionAs(CollectionSpec other) {
+    return shards().equals(other.shards())
+        && (name.equals(other.name)
+            || name.startsWith(replacedPrefix())
+            || other.name.startsWith(replacedPrefix()));
+  }
+
+  private String replacedPrefix() {
+    return "replaced-" + firstShard + "-";
   }
 
   public ShardSet shards() {

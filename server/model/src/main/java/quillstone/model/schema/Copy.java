@@ -142,6 +142,11 @@ public record Copy(
     return WriteIds.isClients(write.writeId()) && !beganBefore(write, view);
   }
 
+  /** Whether the target lacked nothing at the revision, and has been given nothing since. */
+  public boolean hasCaughtUp() {
+    return stage == Stage.CHECKED || stage == Stage.FOLLOWED;
+  }
+
   /** Whether answers from the source must first see to the target. */
   public boolean isWatched() {
     return stage == Stage.FOLLOWING || stage == Stage.CHECKING;

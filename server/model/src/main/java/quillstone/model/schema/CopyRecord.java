@@ -36,6 +36,9 @@ public record CopyRecord(
     @Added(4) List<Announced> announced) {
   /** One source of a reindex that is still at its checks, or got no further. */
   public record Announced(int source, int target, Copy.Run run) {
+    /** In place of the source or the target of a refused request that named no such collection. */
+    public static final int UNKNOWN = -1;
+
     public boolean links(int from, int to) {
       return source == from && target == to;
     }
@@ -54,27 +57,37 @@ public record CopyRecord(
    * @param retired the view in which a name or its writes last passed to a relative, or 0
    * @param promoted the view in which they last came from one, or 0
    * @param fromBackup whether any chain of reindexes has brought it a backup's documents
+   * @param replaced whether a request has deleted it, and it is only kept in case that was a mistake
    */
   public record Relative(
-      int family, long filled, long retired, long promoted, @Added(1) boolean fromBackup) {
+      int family,
+      long filled,
+      long retired,
+      long promoted,
+      @Added(1) boolean fromBackup,
+      @Added(2) boolean replaced) {
     public Relative(int family, long filled, long retired, long promoted) {
-      this(family, filled, retired, promoted, false);
+      this(family, filled, retired, promoted, false, false);
     }
 
     public Relative inFamily(int united) {
-      return new Relative(united, filled, retired, promoted, fromBackup);
+      return new Relative(united, filled, retired, promoted, fromBackup, replaced);
     }
 
     public Relative filledIn(long view, boolean withBackup) {
-      return new Relative(family, view, retired, promoted, fromBackup || withBackup);
+      return new Relative(family, view, retired, promoted, fromBackup || withBackup, replaced);
     }
 
     public Relative retiredIn(long view) {
-      return new Relative(family, filled, view, promoted, fromBackup);
+      return new Relative(family, filled, view, promoted, fromBackup, replaced);
     }
 
     public Relative promotedIn(long view) {
-      return new Relative(family, filled, retired, view, fromBackup);
+      return new Relative(family, filled, retired, view, fromBackup, replaced);
+    }
+
+    public Relative asReplaced(boolean now) {
+      return new Relative(family, filled, retired, promoted, fromBackup, now);
     }
 
     public boolean isRetired() {

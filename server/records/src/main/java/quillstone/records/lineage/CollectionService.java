@@ -408,7 +408,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       boolean separate = rename.separate();
       CollectionCatalog catalog = catalog();
       var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
-      List<AliasChange.Move> moves = change.moves();
+      List<AliasChange.Move> moves = change.movesWithWrites();
       CompletableFuture<?> steps = completedFuture(moves);
       var unions = new ArrayList<Set<Integer>>();
       for (AliasChange.Move move : separate ? List.<AliasChange.Move>of() : moves) {
@@ -645,7 +645,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     private static String refusalOf(AliasChange.Move move, CollectionEntry left) {
-      return "alias [%s] would leave %s for an index of another lineage, where its takedowns do not hold. If that has the same documents, %sjoin the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
+      return "alias [%s] or its writes would leave %s for an index of another lineage, where its takedowns do not hold. If that has the same documents, %sjoin the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
           .formatted(
               move.alias(),
               left.isListed() ? "[" + left.name() + "]" : "a deleted index",

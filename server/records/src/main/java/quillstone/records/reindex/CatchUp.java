@@ -109,12 +109,12 @@ record CatchUp(
    * Whether no copy that only an absent replica of the target has can do harm. Each is then of this
    * source's own version, so the walk writes over it with a later stamp unless it is still right.
    */
-  static boolean outranksStrandedWrites(CatchUpRule rule, CopyRecord copies) {
+  private static boolean outranksStrandedWrites(CatchUpRule rule, CopyRecord copies) {
     Copy edge = rule.edge();
     return rule.carries()
-        && edge.plain()
-        && edge.scope() == Scope.RECENT
-        && copies.into(edge.target()).size() == 1;
+        && (edge.plain() || edge.begun() == 0)
+        && copies.into(edge.target()).stream()
+            .allMatch(other -> other.source() == edge.source() || other.hasCaughtUp());
   }
 
   private void hearAll(CollectionEntry target) {

@@ -20,7 +20,7 @@ import quillstone.records.reindex.Comparison.Need;
  * Chooses the write that gives a copy's target one id, by one catalog. It throws an {@link
  * ApiException} if the target lacks something that it cannot be given.
  *
- * @param trimmed whether the source got only parts of the target's documents
+ * @param back the edge from the target to the source, if there is one
  * @param bypassed whether a name has gone on without the target, and the source has got its later
  *     writes from elsewhere
  */
@@ -29,7 +29,7 @@ record CatchUpRule(
     CollectionEntry source,
     CollectionEntry target,
     boolean inService,
-    boolean trimmed,
+    @Nullable Copy back,
     boolean bypassed,
     Leader leader)
     implements DocumentCopier.Rule {
@@ -42,13 +42,12 @@ record CatchUpRule(
       throw new ApiException(
           404, "index_not_found_exception", "an index has been deleted meanwhile");
     }
-    Copy there = catalog.copies().edge(target.id(), source.id());
     return new CatchUpRule(
         edge,
         source,
         target,
         new NameHomes(catalog).isInService(target.id()),
-        there != null && there.trims(),
+        catalog.copies().edge(target.id(), source.id()),
         isBypassed(catalog.copies(), edge),
         leaderOf(catalog.copies(), edge));
   }
@@ -89,7 +88,10 @@ record CatchUpRule(
     Need need =
         both.toCatchUp(
             inService, leader == Leader.TARGET && carries() ? Leader.UNKNOWN : leader, late);
-    if (need == Need.COPY && trimmed && both.mayStrip()) {
+    if (need == Need.COPY && both.wouldDisplace(back)) {
+      need = Need.DECISION;
+    }
+    if (need == Need.COPY && back != null && back.trims() && both.mayStrip()) {
       if (original.version().isCopiedFrom(edge.target())
           && !edge.unsure()
           && TrimmedSources.mayBePartOf(original.body(), held.body())) {
@@ -113,9 +115,9 @@ record CatchUpRule(
     };
   }
 
-  private static String doubtOf(Comparison both) {
-    if (both.wouldDisplace()) {
-      return "[%s] has another routing in [%s] than in [%s]: put the latter's document under a new id, and delete this one there";
+  private String doubtOf(Comparison both) {
+    if (both.wouldDisplace(back)) {
+      return "[%s] has another routing in [%s] than in [%s]: put the latter's document under a new id, and delete this one there with its routing";
     }
     return both.wouldLendNumber()
         ? "[%s] has a lower external version in [%s] than in [%s]: write it through the alias, with one as high"
@@ -130,7 +132,7 @@ record CatchUpRule(
             source,
             target,
             inService,
-            trimmed,
+            back,
             bypassed,
             leader);
     return (original, held) ->

@@ -1,5 +1,6 @@
 package quillstone.records.reindex;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
@@ -92,34 +93,46 @@ record Comparison(Copy edge, Change original, Change held) {
     if (need == Need.NOTHING && lacksNumberOfDelete()) {
       return Need.REWRITE;
     }
-    return need == Need.COPY && (wouldLendNumber() || wouldDisplace()) ? Need.DECISION : need;
+    return need == Need.COPY && wouldLendNumber() ? Need.DECISION : need;
   }
 
-  /** Whether a client has given the id to another routing in the target, unknown to the source. */
-  boolean wouldDisplace() {
-    String routing = held.routing();
-    String named = original.version().routing();
-    // A delete that named none was of the id alone.
-    return (original.action() == Action.PUT || named != null)
-        && routing != null
-        && !routing.equals(named)
-        && isOwn()
-        && isUnseen();
+  /**
+   * Whether the target's document is another routing's, which the source has never had.
+   *
+   * @param back the edge from the target to the source, if there is one
+   */
+  boolean wouldDisplace(@Nullable Copy back) {
+    Write asClient = Write.copying(original, 0).withRouting(original.version().routing());
+    return asClient.conflictWith(held.head()) != null && !hasBeenInSource(back);
+  }
+
+  /** Whether the source has supplied the target's version, or has got it from there. */
+  boolean hasBeenInSource(@Nullable Copy back) {
+    return isSources()
+        || (back != null
+            && back.whole()
+            && back.beganBefore(
+                held.version(),
+                Math.max(back.swapped(), back.lacksOnlyRecent() ? back.since() : 0)));
   }
 
   /** No write can lower the target's number, so a copy would get one that it was never given. */
   boolean wouldLendNumber() {
     return (outranks(held, original) && held.version().isNumbered())
-        || (original.version().isCopied() && hasHigherNumberOfItsOwn())
+        || hasHigherNumberOfItsOwn()
         || (hasLostNumber()
             && (original.version().external() != 0 || viewOf(original) < edge.begun()));
   }
 
-  /** It does not count against a client's write to an id with no number in the source. */
+  /** One that a client's write has inherited from a reindex does not count against another's. */
   boolean hasHigherNumberOfItsOwn() {
-    return isOwn()
-        && held.version().external() > original.version().external()
-        && (original.version().external() != 0 || original.version().isCopied());
+    boolean mayBeMadeUp =
+        !edge.plain()
+            && edge.begun() > 0
+            && !held.version().isNumbered()
+            && original.version().external() == 0
+            && !original.version().isCopied();
+    return isOwn() && held.version().external() > original.version().external() && !mayBeMadeUp;
   }
 
   /** Whether neither has the document, and the target would take a put that the source refuses. */
@@ -151,6 +164,14 @@ record Comparison(Copy edge, Change original, Change held) {
     return !isSources()
         && edge.beganBefore(original.version(), edge.swapped())
         && viewOf(held) >= edge.swapped();
+  }
+
+  /**
+   * Whether a copier has given the target the original since that held this write. Equal text does
+   * not show it, since a client's rival write may have the same.
+   */
+  boolean isCopiedSince(long writeId) {
+    return held.version().writeId() != writeId && isSources() && isSame();
   }
 
   /** Whether the original may build on part of the target's document, which has the rest. */
@@ -208,6 +229,9 @@ record Comparison(Copy edge, Change original, Change held) {
     if (isSame()) {
       return Need.REWRITE;
     }
+    if (!inService && isChosenByClient() && isNew() && !surelyFollowsTargets() && !deletesAnothers()) {
+      return Need.DECISION;
+    }
     boolean mayBeLaterNoop =
         inService
             && leader != Leader.SOURCE
@@ -215,6 +239,22 @@ record Comparison(Copy edge, Change original, Change held) {
             && viewOf(held) >= edge.swapped()
             && (isSources() ? !held.version().isMereCopy() : viewOf(held) < edge.revision());
     return mayBeLaterNoop ? Need.DECISION : Need.COPY;
+  }
+
+  /** Whether a client wrote what the target has, or may have confirmed that copy by a noop. */
+  private boolean isChosenByClient() {
+    return isOwn() || (isSources() && !held.version().isMereCopy());
+  }
+
+  /** Whether the target has only deleted the document of another routing. */
+  private boolean deletesAnothers() {
+    return held.action() == Action.DELETE
+        && !held.version().answersTo(original.version().routing());
+  }
+
+  /** Only a view that both were moved to can show it, and the latest of those is on record. */
+  private boolean surelyFollowsTargets() {
+    return viewOf(held) < edge.revision() && edge.beganSince(original.version(), edge.revision());
   }
 
   private Need forEarly(boolean inService) {

@@ -45,7 +45,7 @@ record Reindex(
   private static final int TRIES_TO_LEVEL_FOR_A_PART = 5;
 
   /** From here on no swap follows this reindex unless it ends well, whoever leaves or dies. */
-  static void announce(
+  private static void announce(
       CollectionService collections, List<Integer> sources, int target, Copy.Run run) {
     var _ =
         collections
@@ -82,42 +82,10 @@ record Reindex(
                   asked.forced(),
                   !asked.rule().givesNumbers());
           Set<Integer> joined = asked.separate() ? Set.of() : begin.seen().keySet();
-          checkAndGive(collections, catalog, joined, begin, requester);
+          var _ =
+              collections.joins().make(catalog, joined, () -> collections.give(begin, requester)).join();
           return new Reindex(collections, listings, asked, begin, new AtomicBoolean());
         });
-  }
-
-  /** A join that would take a document down leaves no record: a swap meets the same refusal. */
-  private static void checkAndGive(
-      CollectionService collections,
-      CollectionCatalog catalog,
-      Set<Integer> joined,
-      BeginCopy begin,
-      Requester requester) {
-    var checked = new AtomicBoolean();
-    try {
-      var _ =
-          collections
-              .joins()
-              .make(
-                  catalog,
-                  joined,
-                  () -> {
-                    checked.set(true);
-                    return collections.give(begin, requester);
-                  })
-              .join();
-    } catch (CompletionException e) {
-      if (!checked.get() && e.getCause() instanceof IllegalArgumentException) {
-        var withdraw = new WithdrawCopy(begin.target(), begin.run().token());
-        var _ =
-            collections
-                .giveIfAt(FeatureVersion.EARLY_COPIES, withdraw)
-                .handle((_, _) -> true)
-                .join();
-      }
-      throw e;
-    }
   }
 
   private static BeginCopy.Content contentOf(IndexBinding target, Listings listings) {

@@ -1,5 +1,14 @@
 package quillstone.records.reindex;
 
+import quillstone.control.state.CollectionCommand.AnnounceCopy;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.http.ApiException;
+import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletionException;
+import java.util.ArrayList;
+import static quillstone.model.schema.CopyRecord.Announced.UNKNOWN;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -32,94 +41,97 @@ public record ReindexApi(
     return List.of(
         Route.of("POST", "/_reindex", Access.ADMIN, this::reindex)
             .taking(JobOptions.PARAMETERS)
-            .taking("lineage catch_up"));
+            .taking("lineage catch_up")
+            .checkingParametersInHandler());
   }
 
   /** Whether its client still waits is asked only once the reindex is on record. */
   private CompletableFuture<Response> reindex(Request request) {
-    String target = Options.parse("reindex", request.body()).object("dest").text("index");
-    return indices
-        .withLatest(
-            request,
-            names -> {
-              names.requireConfirmed();
-              var client = JobStart.of(request);
-              return completedFuture(target)
-                  .thenCompose(_ -> createAndStart(request, target, client))
-                  .whenComplete((_, _) -> client.end());
-            })
+    var sides = NamedSides.in(request.body());
+    long token = ThreadLocalRandom.current().nextLong() | 1;
+    var announced = new AtomicBoolean();
+    CompletableFuture<Response> answer;
+    try {
+      request.parameters().requireSupported();
+      var _ = Options.parse("reindex", request.body());
+      answer =
+          indices.withLatest(
+              request,
+              names -> {
+                names.requireConfirmed();
+                var client = JobStart.of(request);
+                Supplier<CompletableFuture<Response>> start =
+                    () -> start(request, sides, token, client, announced);
+                return completedFuture(sides)
+                    .thenCompose(_ -> afterCreating(request, sides, token, start))
+                    .whenComplete((_, _) -> client.end());
+              });
+    } catch (ApiException refusal) {
+      answer = failedFuture(new CompletionException(refusal));
+    }
+    return answer
+        .exceptionallyCompose(
+            failure ->
+                (announced.get() ? completedFuture(true) : recordRefusal(request, sides, token))
+                    .thenCompose(_ -> failedFuture(failure)))
         .exceptionally(ControlFailures::explain);
   }
 
   /** A target that it creates is on record as its target from the first. */
-  private CompletableFuture<Response> createAndStart(
-      Request request, @Nullable String target, JobStart client) {
-    long token = ThreadLocalRandom.current().nextLong() | 1;
+  private CompletableFuture<Response> afterCreating(
+      Request request, NamedSides sides, long token, Supplier<CompletableFuture<Response>> start) {
+    String target = sides.target();
     if (target == null || indices.known().catalog().byName().containsKey(target)) {
-      return start(request, target, token, client);
+      return start.get();
     }
+    List<Integer> sources = sides.sourcesIn(indices.known(), request.caller());
     return indices.afterCreating(
         Stream.of(target),
-        Purpose.toBeFilled(sourcesOf(request), new Copy.Run(token, Copy.Run.UNREAD)),
+        Purpose.toBeFilled(sources, new Copy.Run(token, Copy.Run.UNREAD)),
         request,
-        () -> start(request, target, token, client));
-  }
-
-  private void awaitOpening(Request request, @Nullable String target, long token) {
-    CollectionEntry entry = entryOf(request, target);
-    if (entry != null && !entry.isOpen()) {
-      announceUnread(request, entry, token);
-      var _ = collections.awaitSettled(List.of(entry.id()), Reindex.TERMS).join();
-    }
+        start);
   }
 
   /** A request that is refused has failed too, so no swap may follow it either. */
-  private ReindexRequest read(Request request, @Nullable String target, long token) {
-    try {
-      return ReindexRequest.read(request, indices, indices.known());
-    } catch (RuntimeException refusal) {
-      try {
-        if (target != null) {
-          announceUnread(
-              request, indices.known().toWrite(target, request.caller(), false).entry(), token);
-        }
-      } catch (RuntimeException unrecorded) {
-        refusal.addSuppressed(unrecorded);
-      }
-      throw refusal;
+  private CompletableFuture<Boolean> recordRefusal(Request request, NamedSides sides, long token) {
+    return indices
+        .withLatest(
+            names -> {
+              names.requireConfirmed();
+              return announceUnread(request, sides, token);
+            })
+        .handle((_, failure) -> failure == null);
+  }
+
+  private CompletableFuture<?> announceUnread(Request request, NamedSides sides, long token) {
+    IndexNames names = indices.known();
+    CollectionEntry named = sides.targetIn(names, request.caller());
+    var sources = new ArrayList<>(sides.sourcesIn(names, request.caller()));
+    // A request that names one index on both sides has lost its target.
+    int target = named == null || sources.equals(List.of(named.id())) ? UNKNOWN : named.id();
+    sources.removeIf(source -> source == target);
+    if (sources.isEmpty() && target == UNKNOWN) {
+      return completedFuture(sides);
     }
-  }
-
-  private @Nullable CollectionEntry entryOf(Request request, @Nullable String target) {
-    return target != null && IndexNames.permits(request.caller(), target)
-        ? indices.known().catalog().named(target)
-        : null;
-  }
-
-  private void announceUnread(Request request, CollectionEntry target, long token) {
-    List<Integer> sources = sourcesOf(request);
-    if (!sources.isEmpty() && !sources.contains(target.id())) {
-      Reindex.announce(collections, sources, target.id(), new Copy.Run(token, Copy.Run.UNREAD));
-    }
-  }
-
-  /** As far as they can be told from a request that may yet be refused. */
-  private List<Integer> sourcesOf(Request request) {
-    List<String> named = Options.parse("reindex", request.body()).object("source").texts("index");
-    return named.isEmpty()
-        ? List.of()
-        : indices
-            .known()
-            .toSearch(new IndexSelection(String.join(",", named), true, true), request.caller())
-            .stream()
-            .map(index -> index.entry().id())
-            .toList();
+    return collections.giveIfAt(
+        sources.isEmpty() || target == UNKNOWN
+            ? FeatureVersion.REFUSED_COPIES
+            : FeatureVersion.EARLY_COPIES,
+        new AnnounceCopy(
+            sources.isEmpty() ? List.of(UNKNOWN) : sources,
+            target,
+            new Copy.Run(token, Copy.Run.UNREAD)));
   }
 
   private CompletableFuture<Response> start(
-      Request request, @Nullable String target, long token, JobStart client) {
-    awaitOpening(request, target, token);
-    ReindexRequest asked = read(request, target, token);
+      Request request, NamedSides sides, long token, JobStart client, AtomicBoolean announced) {
+    CollectionEntry target = sides.targetIn(indices.known(), request.caller());
+    if (target != null && !target.isOpen()) {
+      var _ = announceUnread(request, sides, token).join();
+      var _ = collections.awaitSettled(List.of(target.id()), Reindex.TERMS).join();
+    }
+    ReindexRequest asked = ReindexRequest.read(request, indices, indices.known());
+    announced.set(true);
     Reindex reindex = Reindex.begin(collections, listings, asked, token, client);
     client.end();
     return jobs.start(

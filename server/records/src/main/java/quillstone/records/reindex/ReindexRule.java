@@ -46,6 +46,7 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   /** It calls {@code undecided} for a conflict after which the target may lack a write. */
   DocumentCopier.Rule along(CollectionCatalog catalog, Copy edge, Runnable undecided) {
     boolean allDeletions = hasOlderRelative(catalog, edge);
+    Copy back = catalog.copies().edge(edge.target(), edge.source());
     List<Integer> sources =
         catalog.copies().into(edge.target()).stream()
             .filter(other -> other.begun() == edge.begun())
@@ -53,7 +54,7 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
             .toList();
     return (original, held) ->
         switch (original.action()) {
-          case PUT -> forPut(edge, sources, trimmed(original), held, undecided);
+          case PUT -> forPut(edge, back, sources, trimmed(original), held, undecided);
           // A reindex deletes nothing, but a record that has a version keeps older puts out.
           case DELETE ->
               (allDeletions && held.version().equals(Version.NONE))
@@ -72,12 +73,12 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   }
 
   private @Nullable Write forPut(
-      Copy edge, List<Integer> sources, Change original, Change held, Runnable undecided) {
+      Copy edge, @Nullable Copy back, List<Integer> sources, Change original, Change held, Runnable undecided) {
     Write asked = asked(original);
     var both = new Comparison(edge, original, held);
     Comparison.Need need = both.toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));
     // The source may since have given the id to another routing.
-    Write checked = both.isSources() ? asked.withRouting(held.routing()) : asked;
+    Write checked = both.hasBeenInSource(back) ? asked.withRouting(held.routing()) : asked;
     Outcome conflict = checked.conflictWith(held.head());
     if (conflict != null && !held.version().takenDown()) {
       // The target may only have been emptied, or have another's document, and no catch-up would

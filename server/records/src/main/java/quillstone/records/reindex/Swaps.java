@@ -114,7 +114,7 @@ public record Swaps(
             new CatchUp(collections, indices, listings, Retries.PATIENCE_NANOS, () -> true);
         gate.unrecorded().forEach(catchUp::requireUnrelated);
         gate.replacements().forEach(this::requireFilled);
-        if (gate.dropsUncopied()) {
+        if (!gate.uncopied().isEmpty()) {
           unheard.ruleOut();
         }
         for (Map<Copy, Step> round : needed) {

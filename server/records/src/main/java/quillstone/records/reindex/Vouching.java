@@ -140,7 +140,7 @@ final class Vouching implements DocumentCopier.Listener {
     String id = original.key().id();
     var both = new Comparison(rule.edge(), original, held);
     Long first = firstHeld.putIfAbsent(id, held.version().writeId());
-    if (first != null && first != held.version().writeId() && both.isSame()) {
+    if (first != null && both.isCopiedSince(first)) {
       return null; // Another copier's write has stopped the slower ones, as this one's would.
     }
     rule.requireNotOvertaken(original, held, source.revision(), written.contains(id));

@@ -111,6 +111,7 @@ class ExternalVersionsTest {
   }
 
   private void reindexPastConflicts() {
+    cluster.plain = false;
     cluster.finish(cluster.begin(List.of(a), b, 0), Mode.EXTERNAL, true);
   }
 

@@ -58,6 +58,9 @@ final class ModelCluster {
   private final SplittableRandom random = new SplittableRandom(1);
   private Ledger ledger;
 
+  /** Whether reindexes go on record as making up no external versions. */
+  boolean plain = true;
+
   ModelCluster() {
     this(FeatureVersion.LATEST);
   }
@@ -74,6 +77,10 @@ final class ModelCluster {
 
   void upgrade(int featureVersion) {
     nodes(featureVersion).forEach(node -> order(new Command.Register(node)));
+  }
+
+  Ledger ledger() {
+    return ledger;
   }
 
   CollectionCatalog catalog() {
@@ -193,7 +200,7 @@ final class ModelCluster {
         false,
         catalog().revisionsOf(Stream.concat(sources.stream(), Stream.of(target)).toList()),
         forced,
-        /* plain= */ true);
+        plain);
   }
 
   BeginCopy begin(List<Integer> sources, int target, long selection) {
@@ -279,7 +286,7 @@ final class ModelCluster {
   }
 
   void rename(List<Alias.Action> actions, boolean forced, List<Copy> caughtUp) {
-    for (AliasChange.Move move : new AliasChange(catalog(), actions, Long.MAX_VALUE).moves()) {
+    for (AliasChange.Move move : new AliasChange(catalog(), actions, Long.MAX_VALUE).movesWithWrites()) {
       if (move.plain()) {
         give(
             new CollectionCommand.Join(

@@ -1,5 +1,6 @@
 package quillstone.records.reindex;
 
+import quillstone.control.state.CollectionCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +27,7 @@ class RoutedCopiesTest {
         .hasMessageContaining("another routing");
     assertThat(cluster.texts(b)).containsEntry("x", "theirs");
 
-    cluster.write(b, "x", null);
+    delete(b, "theirs");
     swap(a, b);
     assertThat(cluster.texts(b)).containsEntry("x", "ours");
   }
@@ -45,8 +46,8 @@ class RoutedCopiesTest {
 
   @Test
   void aDeleteOfTheSameRoutingIsCarried() {
-    cluster.reindex(a, b);
     put(b, "ours");
+    cluster.reindex(a, b);
     put(a, "ours");
     delete(a, "ours");
 
@@ -90,6 +91,42 @@ class RoutedCopiesTest {
 
     swap(b, a);
     assertThat(cluster.texts(a)).containsEntry("x", "second");
+  }
+
+  @Test
+  void soDoesAReindexBack() {
+    put(a, "first");
+    cluster.reindex(a, b);
+    swap(a, b);
+    put(b, "second");
+
+    cluster.reindex(b, a);
+    swap(b, a);
+    assertThat(cluster.texts(a)).containsEntry("x", "second");
+  }
+
+  @Test
+  void aSwapSparesWhatAnotherRoutingHadInTheCopyBeforeTheReindex() {
+    put(b, "theirs");
+    cluster.reindex(a, b);
+    put(a, "ours");
+
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("another routing");
+  }
+
+  @Test
+  void orGotFromAThirdIndex() {
+    int c = cluster.create("c");
+    cluster.reindex(a, b);
+    cluster.give(new CollectionCommand.Join(List.of(b, c)));
+    put(c, "theirs");
+    cluster.reindex(c, b);
+    route(b, "theirs");
+    delete(a, "ours");
+
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("another routing");
   }
 
   /** The routing is the text too. */

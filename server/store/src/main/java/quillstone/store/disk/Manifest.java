@@ -142,7 +142,7 @@ public record Manifest(
   public static void requireSame(CollectionSpec stored, CollectionSpec wanted, IndexFolder folder)
       throws IOException {
     Mapping own = stored.mapping();
-    if (!stored.equals(wanted.with(own))
+    if (!stored.isSameCollectionAs(wanted)
         || !(own.continues(wanted.mapping()) || wanted.mapping().continues(own))) {
       throw new IOException(
           "%s was made for %s, and cannot serve %s".formatted(folder.path(), stored, wanted));

@@ -1,0 +1,180 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.system.harness.JsonCalls;
+import quillstone.system.harness.RunningCluster;
+
+/** An alias goes to an index that is no copy: by a rollover, a reload, or a mistake. */
+class MovedAliasesTest {
+  private static final String REINDEX = "{'source':{'index':'%1$s-1'},'dest':{'index':'%1$s-2'}}";
+  private static final String SWAP =
+      "{'actions':[{'remove':{'index':'%1$s-1','alias':'%1$s'}},{'add':{'index':'%1$s-2','alias':'%1$s'}}]}";
+  private static final String DEMOTE =
+      "{'add':{'index':'%1$s-1','alias':'%1$s','is_write_index':false}}";
+  private static final String PROMOTE =
+      "{'add':{'index':'%1$s-2','alias':'%1$s','is_write_index':true}}";
+  private static final String ROLLOVER = "{'actions':[" + DEMOTE + "," + PROMOTE + "]}";
+
+  @TempDir static Path folder;
+
+  @SuppressWarnings("NullAway.Init")
+  private static RunningCluster cluster;
+
+  private final JsonCalls calls = new JsonCalls(cluster.http("n1"));
+
+  @BeforeAll
+  static void start() {
+    cluster = new RunningCluster(folder.resolve("cluster"), 3, 1);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "parameter | ?require_alias=false | " + REINDEX,
+        "timeout   | ?timeout=600         | " + REINDEX,
+        "comma     | ?refresh=true        | {'source':{'index':'%1$s-1',},'dest':{'index':'%1$s-2'}}",
+        "source    | ?refresh=true        | {'source':{'index':'%1$s_1'},'dest':{'index':'%1$s-2'}}",
+        "target    | ?refresh=true        | {'source':{'index':'%1$s-1'},'dest':{'index':'%1$s_2'}}"
+      })
+  void noSwapFollowsAReindexThatWasMistyped(String alias, String options, String body) {
+    create(alias);
+
+    int status =
+        calls.http().post("/_reindex" + options, JsonCalls.json(body.formatted(alias))).status();
+
+    assertThat(status).isIn(400, 404);
+    assertSwapAwaitsAReindex(alias);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"closed-source, 1", "closed-target, 2"})
+  void norOneOfAClosedIndex(String alias, int closed) {
+    create(alias);
+    calls.ok("POST /%s-%d/_close".formatted(alias, closed), "");
+    assertThat(calls.send("POST /_reindex", REINDEX.formatted(alias)).status()).isEqualTo(400);
+    calls.ok("POST /%s-%d/_open".formatted(alias, closed), "");
+
+    assertSwapAwaitsAReindex(alias);
+  }
+
+  @Test
+  void norOneWhoseTakedownsClashed() {
+    create("clash");
+    calls.ok("PUT /clash/_doc/2", "{}");
+    calls.ok("POST /clash-2/_takedown/2", "");
+    assertThat(calls.send("POST /_reindex", REINDEX.formatted("clash")).status()).isEqualTo(400);
+    calls.ok("POST /clash-1,clash-2/_lineage", "");
+
+    assertSwapAwaitsAReindex("clash");
+  }
+
+  private void assertSwapAwaitsAReindex(String alias) {
+    assertThat(calls.send("POST /_aliases", SWAP.formatted(alias)).text())
+        .contains("has not ended well");
+    calls.ok("POST /_reindex", REINDEX.formatted(alias));
+    calls.ok("POST /_aliases", SWAP.formatted(alias));
+    assertThat(calls.ids(alias, "")).containsExactly("1");
+  }
+
+  @Test
+  void takedownsFollowTheWritesOfARollover() {
+    create("news");
+    calls.ok("POST /news/_takedown/1", "");
+
+    calls.ok("POST /_aliases", ROLLOVER.formatted("news"));
+
+    assertThat(calls.send("PUT /news/_doc/1", "{}").status()).isEqualTo(410);
+    calls.ok("GET /news/_takedown/1", "");
+  }
+
+  @Test
+  void evenToAnIndexThatIsCreatedWithThem() {
+    create("born");
+    calls.ok("POST /born/_takedown/1", "");
+
+    calls.ok("PUT /born-3", "{'aliases':{'born':{'is_write_index':true}}}");
+
+    assertThat(calls.send("PUT /born/_doc/1", "{}").status()).isEqualTo(410);
+  }
+
+  @Test
+  void aRolloverInTwoStepsMustSayWhetherTheyFollow() {
+    create("steps");
+    calls.ok("POST /steps/_takedown/1", "");
+    calls.ok("POST /_aliases", ("{'actions':[" + DEMOTE + "]}").formatted("steps"));
+    String promote = ("{'actions':[" + PROMOTE + "]}").formatted("steps");
+
+    assertThat(calls.send("POST /_aliases", promote).text()).contains("_lineage", "separate");
+
+    calls.ok("POST /_aliases?lineage=separate", promote);
+    calls.ok("PUT /steps/_doc/1", "{}");
+  }
+
+  @Test
+  void noDeleteIsAcknowledgedWhileTheAliasShowsTheDocument() {
+    create("wire");
+    calls.ok("POST /_aliases", ROLLOVER.formatted("wire"));
+    calls.ok("PUT /wire/_doc/1", "{}");
+    calls.ok("PUT /wire/_doc/2", "{}");
+
+    assertThat(calls.send("DELETE /wire/_doc/1", "").text()).contains("from [wire-1]");
+    var items =
+        calls.ok("POST /wire/_bulk", "{'delete':{'_id':'1'}}\n{'delete':{'_id':'2'}}\n").get("items");
+    assertThat(items.findValuesAsText("status")).containsExactly("400", "200");
+    assertThat(calls.ids("wire-2", "")).containsExactly("1");
+
+    calls.ok("DELETE /wire-1/_doc/1", "");
+    calls.ok("DELETE /wire/_doc/1", "");
+    assertThat(calls.ids("wire", "")).isEmpty();
+  }
+
+  /** The cluster's first index, since its nodes' folders know that one by name. */
+  @Test
+  void anIndexThatASwapDeletedWithNoCopyCanBeHadBackWithoutItsLaterTakedowns() {
+    for (String id : List.of("kept", "sealed")) {
+      calls.ok("PUT /archive/_doc/" + id, "{}");
+    }
+    calls.ok("PUT /archive-2", "");
+    calls.ok("PUT /archive-2/_doc/trial", "{}");
+    calls.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove_index':{'index':'archive'}},{'add':{'index':'archive-2','alias':'archive'}}]}");
+    assertThat(calls.ids("archive*", "")).containsExactly("trial");
+    calls.ok("POST /archive/_takedown/sealed", "");
+    for (String node : List.of("n2", "n3")) {
+      cluster.kill(node);
+      cluster.start(node);
+      cluster.awaitGreen("n1");
+    }
+
+    assertThat(calls.http().get("/_cat/indices").text()).contains("replaced-0-archive");
+    calls.ok("POST /replaced-0-archive/_open", "");
+    calls.ok(
+        "POST /_reindex", "{'source':{'index':'replaced-0-archive'},'dest':{'index':'archive'}}");
+
+    assertThat(calls.ids("archive", "")).containsExactlyInAnyOrder("trial", "kept");
+  }
+
+  private void create(String alias) {
+    calls.ok("PUT /%s-1".formatted(alias), "{'aliases':{'%s':{}}}".formatted(alias));
+    calls.ok("PUT /%s-2".formatted(alias), "");
+    calls.ok("PUT /%s/_doc/1".formatted(alias), "{}");
+  }
+}
