@@ -1,5 +1,9 @@
 package quillstone.system;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -145,7 +149,7 @@ class MovedAliasesTest {
     assertThat(calls.ids("wire", "")).isEmpty();
   }
 
-  /** The cluster's first index, since its nodes' folders know that one by name. */
+  /** The nodes' folders know each index by its first name, so two of them are restarted. */
   @Test
   void anIndexThatASwapDeletedWithNoCopyCanBeHadBackWithoutItsLaterTakedowns() {
     for (String id : List.of("kept", "sealed")) {
@@ -158,6 +162,11 @@ class MovedAliasesTest {
         "{'actions':[{'remove_index':{'index':'archive'}},{'add':{'index':'archive-2','alias':'archive'}}]}");
     assertThat(calls.ids("archive*", "")).containsExactly("trial");
     calls.ok("POST /archive/_takedown/sealed", "");
+    create("reloaded");
+    calls.ok("PUT /reloaded-2/_doc/2", "{}");
+    calls.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove_index':{'index':'reloaded-1'}},{'add':{'index':'reloaded-2','alias':'reloaded'}}]}");
     for (String node : List.of("n2", "n3")) {
       cluster.kill(node);
       cluster.start(node);
@@ -170,6 +179,37 @@ class MovedAliasesTest {
         "POST /_reindex", "{'source':{'index':'replaced-0-archive'},'dest':{'index':'archive'}}");
 
     assertThat(calls.ids("archive", "")).containsExactlyInAnyOrder("trial", "kept");
+  }
+
+  @Test
+  void aReindexByQueryCopiesNoDocumentInPlaceOfItsDeletion() {
+    create("part");
+    String reindex =
+        "{'source':{'index':'part-1','query':{'ids':{'values':['1']}}},'dest':{'index':'part-2'}}";
+    var stop = new AtomicBoolean();
+    var feed =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int version = 1; !stop.get(); version++) {
+                String line = "{'%s':{'_id':'%%d','version':%d,'version_type':'external'}}\n";
+                String action =
+                    version % 2 == 0
+                        ? line.formatted("index", version) + "{}\n"
+                        : line.formatted("delete", version);
+                calls.send(
+                    "POST /part/_bulk",
+                    IntStream.range(2, 200).mapToObj(action::formatted).collect(joining()));
+              }
+            },
+            Thread::startVirtualThread);
+    try {
+      IntStream.range(0, 15).forEach(_ -> calls.send("POST /_reindex?conflicts=proceed", reindex));
+    } finally {
+      stop.set(true);
+      feed.join();
+    }
+
+    assertThat(calls.ids("part-2", "")).containsExactly("1");
   }
 
   private void create(String alias) {

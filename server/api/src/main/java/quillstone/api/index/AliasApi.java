@@ -1,5 +1,6 @@
 package quillstone.api.index;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -38,10 +39,13 @@ public record AliasApi(Indices indices, Switch aliases) {
     }
   }
 
-  /** Does what {@link CollectionAdmin#changeAliases} does. */
+  /**
+   * Does what {@link CollectionAdmin#changeAliases} does, with the actions that the request comes to
+   * under the names as they then are.
+   */
   public interface Switch {
     CompletableFuture<Boolean> change(
-        List<Alias.Action> actions, boolean separate, Lacking lacking, CollectionAdmin.Terms terms);
+        Function<IndexNames, List<Alias.Action>> request, boolean separate, Lacking lacking, CollectionAdmin.Terms terms);
   }
 
   private static final String ONE = "/{index}/_alias/{name} /{index}/_aliases/{name}";
@@ -74,10 +78,10 @@ public record AliasApi(Indices indices, Switch aliases) {
               boolean separate = IndexChanges.isSeparate(request);
               return indices.withConfirmed(
                   request,
-                  names ->
+                  _ ->
                       IndexChanges.acknowledge(
                           aliases.change(
-                              parse.apply(request, names),
+                              names -> parse.apply(request, names),
                               separate,
                               Lacking.CARRY.unlessWaived(request),
                               IndexChanges.termsOf(request))));

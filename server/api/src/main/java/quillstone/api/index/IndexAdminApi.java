@@ -1,5 +1,6 @@
 package quillstone.api.index;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -104,12 +105,16 @@ public record IndexAdminApi(Indices indices, CollectionAdmin admin, AliasApi.Swi
   private CompletableFuture<Response> delete(Request request, IndexNames names) {
     Options.parse("delete index", request.body()).finish();
     IndexSelection selection = IndexSelection.of(request.parameters());
-    List<Integer> ids = idsOf(IndexChanges.toDelete(names, selection, request.caller()));
+    Function<IndexNames, List<Alias.Action>> actions =
+        now ->
+            idsOf(IndexChanges.toDelete(now, selection, request.caller())).stream()
+                .<Alias.Action>map(Alias.RemoveIndex::new)
+                .toList();
     return IndexChanges.acknowledge(
-        ids.isEmpty()
+        actions.apply(names).isEmpty()
             ? completedFuture(true)
             : aliases.change(
-                ids.stream().<Alias.Action>map(Alias.RemoveIndex::new).toList(),
+                actions,
                 IndexChanges.isSeparate(request),
                 AliasApi.Lacking.REFUSE.unlessWaived(request),
                 IndexChanges.termsOf(request)));

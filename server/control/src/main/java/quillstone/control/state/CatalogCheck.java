@@ -153,6 +153,9 @@ final class CatalogCheck {
   }
 
   private @Nullable String objectionTo(Rename rename) {
+    if (before.featureVersion() >= FeatureVersion.NAMES_SEEN && rename.isOutdatedIn(catalog)) {
+      return OVERTAKEN;
+    }
     String objection = objectionTo(rename.actions(), rename.separate());
     if (objection == null) {
       objection = new RestoredCopies(LineageIdentities.in(before)).objectionTo(rename);

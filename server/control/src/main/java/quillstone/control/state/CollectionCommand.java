@@ -1,5 +1,7 @@
 package quillstone.control.state;
 
+import quillstone.model.schema.CollectionCatalog;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.LinkedHashMap;
@@ -276,10 +278,20 @@ public sealed interface CollectionCommand {
    * @param separate whether an alias may move to a lineage that has not been joined with its last
    * @param forced whether a name may pass to a collection that lacks writes
    * @param caughtUp the copies that lack nothing, as they were when their catch-up began
+   * @param seen unless it is null, it must still hold. It is ignored before feature version 9
    */
   @Tag(11)
-  record Rename(List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp)
+  record Rename(List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp, @Added(1) @Nullable NamesSeen seen)
       implements CollectionCommand {
+    public Rename(List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp) {
+      this(actions, separate, forced, caughtUp, null);
+    }
+
+    /** Whether the names no longer stand as they did when its actions were chosen. */
+    public boolean isOutdatedIn(CollectionCatalog catalog) {
+      return seen != null && !seen.equals(NamesSeen.of(actions, catalog));
+    }
+
     public Rename(List<Alias.Action> actions, boolean separate) {
       this(actions, separate, false, List.of());
     }

@@ -13,7 +13,8 @@ import quillstone.model.wire.Added;
  */
 public record CollectionSpec(
     String name, int shardCount, Mapping mapping, @Added(9) int firstShard) {
-  /** The controllers' log replays by it, so it can never change. */
+  // The controllers' log replays by these, so they can never change.
+  private static final String REPLACED = "replaced-";
   private static final int KEPT_OF_NAME = 200;
 
   public CollectionSpec {
@@ -42,7 +43,7 @@ public record CollectionSpec(
 
   /** The same under a name of its own, as it is kept once a swap has replaced it. */
   public CollectionSpec replaced(Predicate<String> taken) {
-    String kept = replacedPrefix() + name.substring(0, Math.min(name.length(), KEPT_OF_NAME));
+    String kept = REPLACED + firstShard + "-" + name.substring(0, Math.min(name.length(), KEPT_OF_NAME));
     while (taken.test(kept)) {
       kept += "-";
     }
@@ -53,12 +54,8 @@ public record CollectionSpec(
   public boolean isSameCollectionAs(CollectionSpec other) {
     return shards().equals(other.shards())
         && (name.equals(other.name)
-            || name.startsWith(replacedPrefix())
-            || other.name.startsWith(replacedPrefix()));
-  }
-
-  private String replacedPrefix() {
-    return "replaced-" + firstShard + "-";
+            || name.startsWith(REPLACED)
+            || other.name.startsWith(REPLACED));
   }
 
   public ShardSet shards() {

@@ -404,6 +404,9 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     CompletableFuture<?> prepare(
         CollectionCommand.Rename rename,
         BiFunction<CollectionCatalog, List<Set<Integer>>, CompletableFuture<?>> joining) {
+      if (rename.isOutdatedIn(catalog())) {
+        throw new IllegalArgumentException(CollectionCommand.OVERTAKEN);
+      }
       requireNoLaggingBackup(rename);
       boolean separate = rename.separate();
       CollectionCatalog catalog = catalog();

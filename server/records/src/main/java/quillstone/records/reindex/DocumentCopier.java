@@ -1,5 +1,6 @@
 package quillstone.records.reindex;
 
+import quillstone.model.document.Action;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -60,6 +61,17 @@ record DocumentCopier(
           }
           return sources.documentsOf(from);
         });
+  }
+
+  /** An id that was listed as deleted may have a document by the time that it is read. */
+  DocumentCopier onlyDeletions() {
+    Supplier<Rule> narrowed =
+        () -> {
+          Rule rule = rules.get();
+          return (original, held) ->
+              original.action() == Action.DELETE ? rule.choose(original, held) : null;
+        };
+    return new DocumentCopier(source, target, narrowed, listener::failed, retries);
   }
 
   /** For what has been read already. An id that is absent now was absent before that read, too. */

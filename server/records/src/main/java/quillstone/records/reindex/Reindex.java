@@ -173,7 +173,7 @@ record Reindex(
           ids -> copier(source, new MatchReader(source, job), job).copy(ids));
       // In a separate lineage, a record could keep out an unrelated document of the same id.
       if (!asked.separate() || begun.content() != BeginCopy.Content.DOCUMENTS) {
-        copyDeletions(source.index().spec(), () -> copier(source, all, job), job);
+        copyDeletions(source.index().spec(), () -> copier(source, all, job).onlyDeletions(), job);
       }
       return;
     }

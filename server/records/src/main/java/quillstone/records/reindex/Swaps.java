@@ -1,5 +1,10 @@
 package quillstone.records.reindex;
 
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.control.state.NamesSeen;
+import quillstone.api.index.IndexNames;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,16 +46,17 @@ public record Swaps(
 
   @Override
   public CompletableFuture<Boolean> change(
-      List<Alias.Action> actions, boolean separate, Lacking lacking, Terms terms) {
+      Function<IndexNames, List<Alias.Action>> request, boolean separate, Lacking lacking, Terms terms) {
+    var tried = new AtomicBoolean();
     return CompletableFuture.supplyAsync(
             () ->
                 Overtaken.retrying(
-                    () ->
-                        lacking == Lacking.WAIVE
-                            ? collections
-                                .rename(new Rename(actions, separate, true, List.of()), terms)
-                                .join()
-                            : new Attempt(terms).run(actions, separate, lacking == Lacking.CARRY)),
+                    () -> {
+                      if (tried.getAndSet(true)) {
+                        var _ = indices.refresh(terms.timeoutNanos() / 2).join();
+                      }
+                      return tryOnce(request, separate, lacking, terms);
+                    }),
             Indices.OFF_LOOP)
         .whenComplete(
             (_, _) ->
@@ -62,6 +68,22 @@ public record Swaps(
                         each -> {
                           var _ = HandoverGate.end(each, collections);
                         }));
+  }
+
+  /** It reads the request anew, since its names may mean something else by now. */
+  private boolean tryOnce(
+      Function<IndexNames, List<Alias.Action>> request, boolean separate, Lacking lacking, Terms terms) {
+    IndexNames names = indices.known();
+    List<Alias.Action> actions = request.apply(names);
+    if (actions.isEmpty()) {
+      return true;
+    }
+    var rename =
+        new Rename(
+            actions, separate, lacking == Lacking.WAIVE, List.of(), NamesSeen.of(actions, names.catalog()));
+    return rename.forced()
+        ? collections.rename(rename, terms).join()
+        : new Attempt(terms).run(rename, names.catalog(), lacking == Lacking.CARRY);
   }
 
   /**
@@ -95,8 +117,8 @@ public record Swaps(
       this.terms = terms;
     }
 
-    boolean run(List<Alias.Action> actions, boolean separate, boolean mayCarry) {
-      var gate = new NameGate(collections.catalog(), actions);
+    boolean run(Rename asked, CollectionCatalog catalog, boolean mayCarry) {
+      var gate = new NameGate(catalog, asked.actions());
       if (!gate.passes().isEmpty()) {
         collections.requireUpgraded("a name can pass between copies");
       }
@@ -107,7 +129,7 @@ public record Swaps(
       List<Map<Copy, Step>> needed = plan(gate, mayCarry);
       if (needed.stream().anyMatch(round -> round.containsValue(Step.FOLLOW))) {
         // What a catch-up replaces is gone, so the lineages have their say first.
-        var _ = collections.rehearse(new Rename(actions, separate), terms).join();
+        var _ = collections.rehearse(asked, terms).join();
       }
       try {
         var catchUp =
@@ -127,7 +149,7 @@ public record Swaps(
         gate.orphans().stream()
             .filter(edge -> needed.stream().noneMatch(round -> round.containsKey(edge)))
             .forEach(this::vouchFor);
-        return collections.rename(new Rename(actions, separate, false, caughtUp), terms).join();
+        return collections.rename(new Rename(asked.actions(), asked.separate(), false, caughtUp, asked.seen()), terms).join();
       } finally {
         watched.forEach(this::abandon);
       }
