@@ -89,13 +89,16 @@ public record Route(
     return taking(ANY_PARAMETER);
   }
 
-  /** For a handler that must hear of every request. It calls {@link Parameters#requireSupported}. */
+  /**
+   * For a handler that must hear of every request. It calls {@link Parameters#requireSupported}.
+   */
   public Route checkingParametersInHandler() {
     return taking(CHECKED_IN_HANDLER);
   }
 
   boolean takes(String parameter) {
-    return (parameters.contains(parameter) && !parameter.equals(CHECKED_IN_HANDLER)) || parameters.contains(ANY_PARAMETER);
+    return (parameters.contains(parameter) && !parameter.equals(CHECKED_IN_HANDLER))
+        || parameters.contains(ANY_PARAMETER);
   }
 
   /** Also admits callers with this access. */

@@ -1,14 +1,14 @@
 package quillstone.system;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -140,7 +140,9 @@ class MovedAliasesTest {
 
     assertThat(calls.send("DELETE /wire/_doc/1", "").text()).contains("from [wire-1]");
     var items =
-        calls.ok("POST /wire/_bulk", "{'delete':{'_id':'1'}}\n{'delete':{'_id':'2'}}\n").get("items");
+        calls
+            .ok("POST /wire/_bulk", "{'delete':{'_id':'1'}}\n{'delete':{'_id':'2'}}\n")
+            .get("items");
     assertThat(items.findValuesAsText("status")).containsExactly("400", "200");
     assertThat(calls.ids("wire-2", "")).containsExactly("1");
 

@@ -1,14 +1,14 @@
 package quillstone.api.document;
 
-import java.util.stream.IntStream;
-import java.util.function.BiConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
@@ -37,7 +37,8 @@ record AliasDeletes(String alias, List<Index> others, LongSupplier clock) {
    *
    * @param timeouts gives the time for each round of reads
    */
-  CompletableFuture<Map<Integer, WriteResult>> refusalsOf(List<Write> deletes, LongSupplier timeouts) {
+  CompletableFuture<Map<Integer, WriteResult>> refusalsOf(
+      List<Write> deletes, LongSupplier timeouts) {
     if (others.isEmpty()) {
       return completedFuture(Map.of());
     }

@@ -1,6 +1,5 @@
 package quillstone.api.document;
 
-import quillstone.model.document.Action;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.http.Caller;
+import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 

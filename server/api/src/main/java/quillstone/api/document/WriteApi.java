@@ -1,14 +1,13 @@
 package quillstone.api.document;
 
-import quillstone.model.document.Action;
-import quillstone.api.index.IndexNames;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.index.Index;
+import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
@@ -19,6 +18,7 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
@@ -154,15 +154,21 @@ public final class WriteApi {
               .thenCompose(
                   refusal ->
                       refusal.isEmpty()
-                          ? store.apply(request, index, write).thenApply(outcome -> respond(index, write.id(), WriteResult.of(write, outcome)))
-                          : CompletableFuture.completedFuture(respond(index, write.id(), refusal.values().iterator().next())));
+                          ? store
+                              .apply(request, index, write)
+                              .thenApply(
+                                  outcome ->
+                                      respond(index, write.id(), WriteResult.of(write, outcome)))
+                          : CompletableFuture.completedFuture(
+                              respond(index, write.id(), refusal.values().iterator().next())));
         });
   }
 
   private static CompletableFuture<Map<Integer, WriteResult>> refusalOf(
       Request request, IndexNames names, Index index, Write write) {
     return write.action() == Action.DELETE
-        ? AliasDeletes.of(names, request.parameters().required("index"), index, request.clock()::nanos)
+        ? AliasDeletes.of(
+                names, request.parameters().required("index"), index, request.clock()::nanos)
             .refusalsOf(List.of(write), () -> Timeouts.remainingNanos(request, 1) / 2)
         : NO_REFUSAL;
   }

@@ -1,6 +1,5 @@
 package quillstone.api.index;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quillstone.api.input.Options;
@@ -40,12 +40,15 @@ public record AliasApi(Indices indices, Switch aliases) {
   }
 
   /**
-   * Does what {@link CollectionAdmin#changeAliases} does, with the actions that the request comes to
-   * under the names as they then are.
+   * Does what {@link CollectionAdmin#changeAliases} does, with the actions that the request comes
+   * to under the names as they then are.
    */
   public interface Switch {
     CompletableFuture<Boolean> change(
-        Function<IndexNames, List<Alias.Action>> request, boolean separate, Lacking lacking, CollectionAdmin.Terms terms);
+        Function<IndexNames, List<Alias.Action>> request,
+        boolean separate,
+        Lacking lacking,
+        CollectionAdmin.Terms terms);
   }
 
   private static final String ONE = "/{index}/_alias/{name} /{index}/_aliases/{name}";

@@ -1,11 +1,11 @@
 package quillstone.api.index;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.ReadingSetting;

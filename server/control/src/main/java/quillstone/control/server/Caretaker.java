@@ -1,8 +1,5 @@
 package quillstone.control.server;
 
-import quillstone.model.schema.CollectionEntry;
-import quillstone.control.state.CollectionCommand;
-import quillstone.control.state.ReplacedIndices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +19,11 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
+import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.Command;
 import quillstone.control.state.Hold;
 import quillstone.control.state.Ledger;
+import quillstone.control.state.ReplacedIndices;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -32,6 +31,7 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;

@@ -334,8 +334,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
       new RestoredCopies(LineageIdentities.in(before)).accept(rename, standings);
     }
     var gate = new NameGate(before.catalog(), rename.actions(), before.featureVersion());
-    boolean keeps =
-        !rename.forced() && before.featureVersion() >= FeatureVersion.REPLACED_INDICES;
+    boolean keeps = !rename.forced() && before.featureVersion() >= FeatureVersion.REPLACED_INDICES;
     Set<Integer> others = gate.record(rename, nextView(), copies);
     Set<Integer> kept = keeps ? gate.uncopied() : Set.of();
     kept.forEach(id -> copies.relate(id, was -> was.asReplaced(true)));
@@ -360,7 +359,11 @@ final class CatalogTransition implements OffsiteDraft.Views {
     change.updateFormerNames(formerNames, leftBehind);
     List<CollectionEntry> affected =
         change.affected().stream()
-            .map(it -> kept.contains(it.id()) ? ReplacedIndices.keep(it.id(), before.catalog(), change) : it)
+            .map(
+                it ->
+                    kept.contains(it.id())
+                        ? ReplacedIndices.keep(it.id(), before.catalog(), change)
+                        : it)
             .toList();
     ShardSet changed =
         renew(Stream.concat(others.stream().map(this::entry), affected.stream()).toList());

@@ -1,7 +1,5 @@
 package quillstone.control.state;
 
-import quillstone.model.schema.CollectionCatalog;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.LinkedHashMap;
@@ -10,8 +8,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.CopyOrigin;
@@ -172,7 +172,8 @@ public sealed interface CollectionCommand {
       implements CollectionCommand {}
 
   /**
-   * Takes back an {@link AnnounceCopy}. Only an earlier release gives it, and its log still replays.
+   * Takes back an {@link AnnounceCopy}. Only an earlier release gives it, and its log still
+   * replays.
    */
   @Tag(41)
   record WithdrawCopy(int target, long token) implements CollectionCommand {}
@@ -281,9 +282,15 @@ public sealed interface CollectionCommand {
    * @param seen unless it is null, it must still hold. It is ignored before feature version 9
    */
   @Tag(11)
-  record Rename(List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp, @Added(1) @Nullable NamesSeen seen)
+  record Rename(
+      List<Alias.Action> actions,
+      boolean separate,
+      boolean forced,
+      List<Copy> caughtUp,
+      @Added(1) @Nullable NamesSeen seen)
       implements CollectionCommand {
-    public Rename(List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp) {
+    public Rename(
+        List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp) {
       this(actions, separate, forced, caughtUp, null);
     }
 

@@ -1,6 +1,7 @@
 package quillstone.control.state;
 
 import static quillstone.model.schema.CopyRecord.Announced.UNKNOWN;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

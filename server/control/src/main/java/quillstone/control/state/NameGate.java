@@ -402,7 +402,8 @@ public final class NameGate {
 
   private List<CopyRecord.Announced> announcedOnTheWay() {
     return (copies.announced().isEmpty() ? Stream.<Succession>empty() : successions.stream())
-        .flatMap(next -> AnnouncedCopies.between(copies, next.from, next.to, isLeaving(next)).stream())
+        .flatMap(
+            next -> AnnouncedCopies.between(copies, next.from, next.to, isLeaving(next)).stream())
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package quillstone.control.state;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.status.Vitals;
 import quillstone.model.cluster.NodeId;
@@ -40,7 +40,8 @@ public final class ReplacedIndices {
   /** The collection as it is to be kept. */
   static CollectionEntry keep(int id, CollectionCatalog before, AliasChange change) {
     CollectionEntry entry = requireNonNull(before.ownerOf(id));
-    Predicate<String> taken = name -> before.byName().containsKey(name) || change.names().contains(name);
+    Predicate<String> taken =
+        name -> before.byName().containsKey(name) || change.names().contains(name);
     return entry.with(entry.spec().replaced(taken)).with(Map.of()).withShut(true);
   }
 
@@ -50,7 +51,8 @@ public final class ReplacedIndices {
     CollectionCatalog catalog = ledger.catalog();
     List<CollectionEntry> kept =
         catalog.entries().stream()
-            .filter(it -> it.shut() && it.isListed() && catalog.copies().relative(it.id()).replaced())
+            .filter(
+                it -> it.shut() && it.isListed() && catalog.copies().relative(it.id()).replaced())
             .toList();
     seenNanos.keySet().retainAll(NameHomes.idsOf(kept));
     kept.forEach(entry -> seenNanos.putIfAbsent(entry.id(), nowNanos));

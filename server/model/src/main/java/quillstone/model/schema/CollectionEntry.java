@@ -100,7 +100,8 @@ public record CollectionEntry(
   }
 
   public CollectionEntry with(CollectionSpec renamed) {
-    return new CollectionEntry(renamed, phase, lineage, revision, createdMillis, aliases, origin, shut);
+    return new CollectionEntry(
+        renamed, phase, lineage, revision, createdMillis, aliases, origin, shut);
   }
 
   public CollectionEntry withShut(boolean now) {

@@ -43,7 +43,8 @@ public record CollectionSpec(
 
   /** The same under a name of its own, as it is kept once a swap has replaced it. */
   public CollectionSpec replaced(Predicate<String> taken) {
-    String kept = REPLACED + firstShard + "-" + name.substring(0, Math.min(name.length(), KEPT_OF_NAME));
+    String kept =
+        REPLACED + firstShard + "-" + name.substring(0, Math.min(name.length(), KEPT_OF_NAME));
     while (taken.test(kept)) {
       kept += "-";
     }

@@ -57,7 +57,8 @@ public record CopyRecord(
    * @param retired the view in which a name or its writes last passed to a relative, or 0
    * @param promoted the view in which they last came from one, or 0
    * @param fromBackup whether any chain of reindexes has brought it a backup's documents
-   * @param replaced whether a request has deleted it, and it is only kept in case that was a mistake
+   * @param replaced whether a request has deleted it, and it is only kept in case that was a
+   *     mistake
    */
   public record Relative(
       int family,

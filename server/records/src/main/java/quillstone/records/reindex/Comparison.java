@@ -229,7 +229,11 @@ record Comparison(Copy edge, Change original, Change held) {
     if (isSame()) {
       return Need.REWRITE;
     }
-    if (!inService && isChosenByClient() && isNew() && !surelyFollowsTargets() && !deletesAnothers()) {
+    if (!inService
+        && isChosenByClient()
+        && isNew()
+        && !surelyFollowsTargets()
+        && !deletesAnothers()) {
       return Need.DECISION;
     }
     boolean mayBeLaterNoop =

@@ -1,6 +1,5 @@
 package quillstone.records.reindex;
 
-import quillstone.model.document.Action;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;

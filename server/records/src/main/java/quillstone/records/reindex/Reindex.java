@@ -3,7 +3,6 @@ package quillstone.records.reindex;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -11,7 +10,6 @@ import quillstone.api.document.Timeouts;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AnnounceCopy;
 import quillstone.control.state.CollectionCommand.BeginCopy;
-import quillstone.control.state.CollectionCommand.WithdrawCopy;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Action;
@@ -83,7 +81,10 @@ record Reindex(
                   !asked.rule().givesNumbers());
           Set<Integer> joined = asked.separate() ? Set.of() : begin.seen().keySet();
           var _ =
-              collections.joins().make(catalog, joined, () -> collections.give(begin, requester)).join();
+              collections
+                  .joins()
+                  .make(catalog, joined, () -> collections.give(begin, requester))
+                  .join();
           return new Reindex(collections, listings, asked, begin, new AtomicBoolean());
         });
   }

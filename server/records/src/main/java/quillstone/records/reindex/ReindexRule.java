@@ -73,7 +73,12 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
   }
 
   private @Nullable Write forPut(
-      Copy edge, @Nullable Copy back, List<Integer> sources, Change original, Change held, Runnable undecided) {
+      Copy edge,
+      @Nullable Copy back,
+      List<Integer> sources,
+      Change original,
+      Change held,
+      Runnable undecided) {
     Write asked = asked(original);
     var both = new Comparison(edge, original, held);
     Comparison.Need need = both.toReindex(sources.stream().anyMatch(held.version()::isCopiedFrom));

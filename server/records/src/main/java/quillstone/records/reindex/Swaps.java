@@ -1,10 +1,5 @@
 package quillstone.records.reindex;
 
-import quillstone.model.schema.CollectionCatalog;
-import quillstone.control.state.NamesSeen;
-import quillstone.api.index.IndexNames;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,19 +7,24 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import quillstone.api.index.AliasApi;
 import quillstone.api.index.AliasApi.Lacking;
 import quillstone.api.index.EveryReplica;
+import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.control.state.CollectionCommand.Rename;
 import quillstone.control.state.NameGate;
+import quillstone.control.state.NamesSeen;
 import quillstone.http.ApiException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.Alias;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Copy;
 import quillstone.model.store.CollectionAdmin.Terms;
@@ -46,7 +46,10 @@ public record Swaps(
 
   @Override
   public CompletableFuture<Boolean> change(
-      Function<IndexNames, List<Alias.Action>> request, boolean separate, Lacking lacking, Terms terms) {
+      Function<IndexNames, List<Alias.Action>> request,
+      boolean separate,
+      Lacking lacking,
+      Terms terms) {
     var tried = new AtomicBoolean();
     return CompletableFuture.supplyAsync(
             () ->
@@ -72,7 +75,10 @@ public record Swaps(
 
   /** It reads the request anew, since its names may mean something else by now. */
   private boolean tryOnce(
-      Function<IndexNames, List<Alias.Action>> request, boolean separate, Lacking lacking, Terms terms) {
+      Function<IndexNames, List<Alias.Action>> request,
+      boolean separate,
+      Lacking lacking,
+      Terms terms) {
     IndexNames names = indices.known();
     List<Alias.Action> actions = request.apply(names);
     if (actions.isEmpty()) {
@@ -80,7 +86,11 @@ public record Swaps(
     }
     var rename =
         new Rename(
-            actions, separate, lacking == Lacking.WAIVE, List.of(), NamesSeen.of(actions, names.catalog()));
+            actions,
+            separate,
+            lacking == Lacking.WAIVE,
+            List.of(),
+            NamesSeen.of(actions, names.catalog()));
     return rename.forced()
         ? collections.rename(rename, terms).join()
         : new Attempt(terms).run(rename, names.catalog(), lacking == Lacking.CARRY);
@@ -149,7 +159,10 @@ public record Swaps(
         gate.orphans().stream()
             .filter(edge -> needed.stream().noneMatch(round -> round.containsKey(edge)))
             .forEach(this::vouchFor);
-        return collections.rename(new Rename(asked.actions(), asked.separate(), false, caughtUp, asked.seen()), terms).join();
+        return collections
+            .rename(
+                new Rename(asked.actions(), asked.separate(), false, caughtUp, asked.seen()), terms)
+            .join();
       } finally {
         watched.forEach(this::abandon);
       }

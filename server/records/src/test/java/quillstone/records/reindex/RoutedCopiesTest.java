@@ -1,11 +1,11 @@
 package quillstone.records.reindex;
 
-import quillstone.control.state.CollectionCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;

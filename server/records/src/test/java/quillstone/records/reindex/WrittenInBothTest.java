@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import quillstone.model.schema.Alias;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.document.Change;
+import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
 
 /** Clients have written one id both in the source and in a copy that awaits its swap. */
@@ -86,7 +86,9 @@ class WrittenInBothTest {
     Copy watched = catchUp();
     cluster.write(a, "x", "6");
     cluster.rename(
- List.of(new Alias.Remove(a, "live"), new Alias.Add(b, "live", "", null)), false, List.of(watched));
+        List.of(new Alias.Remove(a, "live"), new Alias.Add(b, "live", "", null)),
+        false,
+        List.of(watched));
     cluster.write(b, "x", "6");
     CatchUpRule rule = CatchUpRule.of(cluster.catalog(), watched);
     var rival = new Comparison(rule.edge(), cluster.read(a, "x"), cluster.read(b, "x"));
