@@ -95,13 +95,12 @@ public record CollectionEntry(
   }
 
   public CollectionEntry with(Mapping mapping) {
-    return new CollectionEntry(
-        spec.with(mapping), phase, lineage, revision, createdMillis, aliases, origin, shut, routed);
+    return with(spec.with(mapping));
   }
 
-  public CollectionEntry with(CollectionSpec renamed) {
+  public CollectionEntry with(CollectionSpec other) {
     return new CollectionEntry(
-        renamed, phase, lineage, revision, createdMillis, aliases, origin, shut);
+        other, phase, lineage, revision, createdMillis, aliases, origin, shut, routed);
   }
 
   public CollectionEntry withShut(boolean now) {

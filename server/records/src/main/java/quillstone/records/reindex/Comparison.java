@@ -177,7 +177,7 @@ record Comparison(Copy edge, Change original, Change held) {
   /** Whether the original may build on part of the target's document, which has the rest. */
   boolean mayStrip() {
     Version version = original.version();
-    boolean sentWhole = !version.isCopied() && (!version.hasBallot() || version.isNumbered());
+    boolean sentWhole = !version.isCopied() && (version.isPlain() || version.isNumbered());
     return original.action() == Action.PUT && held.action() == Action.PUT && !sentWhole;
   }
 
@@ -222,7 +222,7 @@ record Comparison(Copy edge, Change original, Change held) {
     boolean mayBeNoop =
         isOwn()
             && original.version().plainStamp().view() < edge.since()
-            && original.version().hasBallot();
+            && !original.version().isPlain();
     if ((mayBeNoop && isUnseen()) || ((inService || higher) && !isSources() && isNew())) {
       return unlessSame(Need.DECISION);
     }
@@ -300,7 +300,7 @@ record Comparison(Copy edge, Change original, Change held) {
 
   /** Whether it may be an older document stored again, as by an update by query. */
   private boolean mayRepeat() {
-    return isOwn() && held.action() == Action.PUT && held.version().hasBallot();
+    return isOwn() && held.action() == Action.PUT && !held.version().isPlain();
   }
 
   private Need unlessSame(Need need) {

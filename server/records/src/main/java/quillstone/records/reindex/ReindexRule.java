@@ -89,7 +89,7 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
       // The target may only have been emptied, or have another's document, and no catch-up would
       // find that it lacks this.
       if ((need != Comparison.Need.NOTHING && both.isOwn() && held.action() == Action.DELETE)
-          || (held.routing() != null && !held.version().answersTo(checked.routing()))) {
+          || both.wouldDisplace(back)) {
         undecided.run();
       }
       throw WriteResult.errorOf(conflict);
