@@ -71,7 +71,7 @@ record DocumentCopier(
           return (original, held) ->
               original.action() == Action.DELETE ? rule.choose(original, held) : null;
         };
-    return new DocumentCopier(source, target, narrowed, listener::failed, retries);
+    return new DocumentCopier(source, target, narrowed, listener, retries);
   }
 
   /** For what has been read already. An id that is absent now was absent before that read, too. */
