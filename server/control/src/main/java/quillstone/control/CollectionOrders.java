@@ -5,8 +5,10 @@ import static quillstone.control.Operator.PATIENCE_NANOS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.CatalogHeap;
@@ -16,6 +18,7 @@ import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -208,7 +211,12 @@ public record CollectionOrders(ControlClient client, Requester requester) {
             .filter(node -> node.member().has(Role.DATA) && !node.draining())
             .map(ClusterStatus.NodeStatus::member)
             .toList();
+    Set<NodeId> storing =
+        status.nodes().stream()
+            .filter(node -> node.alive() && !node.fitness().diskFails())
+            .map(node -> node.member().id())
+            .collect(Collectors.toSet());
     return CollectionPlacer.place(
-        spec.shardCount(), client.state().groups().copysets(), wanted, status.alive());
+        spec.shardCount(), client.state().groups().copysets(), wanted, storing);
   }
 }

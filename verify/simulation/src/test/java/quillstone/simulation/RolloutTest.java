@@ -1,5 +1,10 @@
 package quillstone.simulation;
 
+import quillstone.model.store.CollectionAdmin;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.control.CollectionOrders;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
@@ -109,6 +114,17 @@ class RolloutTest {
     script.crash(E);
 
     assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  void aNewIndexIsNotPlacedOnADiskThatFails() {
+    report(E, new Fitness(true, List.of()));
+    var spec = new CollectionSpec("new", 10, Mapping.DEFAULT);
+    var orders = new CollectionOrders(script.cluster.node(X).control(), Requester.INSIDE);
+
+    script.world.await(orders.create(spec, CollectionAdmin.Purpose.PLAIN, Map.of(), 0));
+
+    assertThat(script.cluster.groups()).noneMatch(group -> group.members().contains(E));
   }
 
   private static Shape inOneRack(NodeId one, NodeId other) {
