@@ -48,6 +48,7 @@ import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.cluster.SimNode;
+import quillstone.testkit.world.Fabric;
 
 /**
  * Changes of the controllers, old copies of their log, accepted losses, and controllers and data
@@ -238,6 +239,23 @@ class RandomLossesTest {
 
     bringBack(SECOND);
 
+    assertWhole();
+    Fabric.Rule cut =
+        script.fabric.drop(sent -> sent.to().equals(A) && FIRST.contains(sent.from()));
+    SECOND.forEach(script::crash);
+    for (NodeId node : SECOND) {
+      script.drive(node).wipe();
+    }
+    Fabric.Rule unaware =
+        script.fabric.drop(sent -> SECOND.contains(sent.to()) && FIRST.contains(sent.from()));
+    SECOND.forEach(cluster::start);
+    script.crash(A);
+    cluster.start(A);
+    runFor(5 * SECONDS);
+    assertThat(SECOND).as("they lead again").allMatch(this::hasJoined);
+    assertThat(hasJoined(A)).isFalse();
+    cut.lift();
+    unaware.lift();
     assertWhole();
   }
 

@@ -1,10 +1,5 @@
 package quillstone.simulation;
 
-import quillstone.model.store.CollectionAdmin;
-import quillstone.model.schema.Mapping;
-import quillstone.model.schema.CollectionSpec;
-import quillstone.control.CollectionOrders;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
@@ -17,6 +12,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
@@ -24,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.CollectionOrders;
 import quillstone.control.Operator;
 import quillstone.control.Rollouts;
 import quillstone.control.state.Hold;
@@ -32,6 +29,9 @@ import quillstone.control.status.Vitals;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Requester;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
 import quillstone.simulation.cluster.Shape;
 import quillstone.testkit.world.Fabric;
 
