@@ -454,6 +454,127 @@ class SearchBoxTest {
     assertThat(reply.body()).contains(reason);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          § 1983 OR § 1985 => h m p
+          claim NOT § 1985 => h
+          claim -§ 1985 => h
+          claim -§§ ¶ 198* => ``
+          claim % § 1985 => h
+          claim -§ (1985 OR pension) => h
+          claim -§ "1985" => h
+          1985 § OR pension => m p n t
+          title:§ 1985 => ``
+          title:§ (1985) => ``
+          kind:§ 7 => h
+          kind:(§ 7 OR 7(a)) => h m
+          kind:€ claim => p
+          kind:€ & claim => p
+          401(k) OR 403(b) => n t
+          pension -401(k) => t
+          pension -(k)(2) => t
+          (claim)OR(401) => h m p n
+          401(k)OR(1985) => m p n
+          title:403(b) => ``
+          title:[T]he OR 1985 => m p
+          "401 k"-style OR 1985 => m p n
+          claim % 1983 OR 1985 => ``
+          claim % 1985 OR -1983 => h
+          claim NOT 1985 OR pension => h
+          claim NOT 1983 OR NOT 1985 => h m
+          claim -1983 OR 1985 => m p
+          clame~2^2 1985 => m p
+          403(b)^2 => t
+          § 1985^2 => m p
+          I-95^2 => t
+          claim ^2 1985 => m p
+          46 App.:1247 => t
+          """)
+  void anOperandIsWholeWithItsSigns(String typed, String ids) throws IOException {
+    put("h", "{'body':'claim under § 1983','kind':'§ 7'}");
+    put("m", "{'body':'claim under § 1985','kind':'7(a)'}");
+    put("p", "{'body':'claim under § 1983 and § 1985','kind':'€'}");
+    put("n", "{'body':'pension in a 401(k)(2) style'}");
+    put("t", "{'body':'he has a pension by 403(b) on I-95, 46 App.:1247'}");
+    String query = "{'query':" + withConnectors(typed) + "}";
+
+    assertThat(String.join(" ", idsOf(served.client.call("POST /archive/_search", query))))
+        .isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          S.Ct* => [0]
+          sct* => [0]
+          F.Supp! => [1]
+          F.Sup* => [1]
+          f:F.Sup? => [1]
+          f:F.Sup*, => [1]
+          Fed.Regis* => [4]
+          court -F.Supp* => [0, 2, 3]
+          "98 F.Sup!" => [1]
+          """)
+  void aTruncatedCitationNeedsAllItsParts(String typed, String ids) throws IOException {
+    try (var index =
+        new MappedIndex(
+            MappedIndex.legalAnalysis(),
+            "'type':'text'",
+            "court at 74 S.Ct. 686",
+            "court at 98 F.Supp. 797",
+            "court in the U.S. capital",
+            "supreme court of 98 F. Kennedy",
+            "the Fed. Register")) {
+      assertThat(index.hits(withConnectors(typed))).hasToString(ids);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cjk", "standard", "grams"})
+  void aTruncatedWordFindsItsTextWhereTermsOverlap(String analyzer) throws IOException {
+    try (var index =
+        new MappedIndex(
+            "'tokenizer':{'three':{'type':'ngram','min_gram':2,'max_gram':3}},"
+                + "'analyzer':{'grams':{'tokenizer':'three'}}",
+            "'type':'text','analyzer':'" + analyzer + "'",
+            "東京都知事",
+            "北京大学",
+            "京都大学")) {
+      for (String typed : List.of("東京都*", "f:東京都*", "東京都知!", "東京*事", "\"東京都!\"")) {
+        assertThat(index.hits(withConnectors(typed))).as(typed).containsExactly(0);
+      }
+    }
+  }
+
+  @Test
+  void noTextBreaksTheParser() throws IOException {
+    List<String> pieces =
+        List.of(
+            "a 7 OR NOT AND ( ) \" \\ - + ! * ~ ^2 | % § [ ] TO > kind: body: no: 𐐀 (b)"
+                .split(" ", -1));
+    var random = new Random(1);
+    for (int i = 0; i < 1500; i++) {
+      String typed =
+          random
+              .ints(random.nextInt(1, 9), 0, pieces.size())
+              .mapToObj(each -> pieces.get(each) + (random.nextBoolean() ? " " : ""))
+              .collect(joining());
+      Reply reply =
+          served.client.call("POST /archive/_search", "{'query':" + withConnectors(typed) + "}");
+      assertThat(reply.status()).as("%s: %s", typed, reply.body()).isIn(200, 400);
+    }
+  }
+
+  private static String withConnectors(String typed) {
+    return "{'search_box':{'connectors':true,'query':" + quoted(typed) + "}}";
+  }
+
   @Test
   void noPunctuationIsRefused() throws IOException {
     List<String> pieces =
@@ -481,7 +602,10 @@ class SearchBoxTest {
   }
 
   private List<String> found(String words) throws IOException {
-    Reply reply = search(words);
+    return idsOf(search(words));
+  }
+
+  private static List<String> idsOf(Reply reply) {
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);
     return reply.at("/hits/hits").findValuesAsText("_id").stream()
         .sorted((a, b) -> "hmpnt".indexOf(a) - "hmpnt".indexOf(b))

@@ -167,6 +167,22 @@ class CommandLineTest {
   }
 
   @Test
+  void searchReadsConnectorsIfAsked() {
+    api.post("/archive/_doc/tram?timeout=30s", "{\"title\":\"A negligent tramway\"}");
+
+    assertThat(
+            quillstone(
+                    "search",
+                    "--dir",
+                    cluster.folder(),
+                    "--timeout=10s",
+                    "--connectors",
+                    "neglig! /s tramway")
+                .expectSuccess())
+        .contains("A negligent tramway");
+  }
+
+  @Test
   void searchPrintsTheNumbersOfADocumentAsTheyAre() {
     api.post(
         "/archive/_doc/n1?timeout=30s", "{\"title\":\"Ocelot\",\"sum\":123456789012345678.91}");

@@ -105,6 +105,15 @@ class ConnectorsTest {
           stemmed => negligently~ /3 drivr~ => d0 driver negligent d2 Negligently driver
           archive => holdings /1 § 410 => d1 Holdings 410
           archive => holdings /1 § 113 => ``
+          archive => holdings /1 § (113 OR found) => ``
+          archive => holdings /1 § (410 OR found) => d1 Holdings 410
+          archive => smith & (acme OR car) /1 corp => d1 Smith Acme Corp
+          archive => light /2 9(11) => d2 light 9 11
+          archive => truck /1 driver(light) => ``
+          archive => driver -car OR truck /1 driver => d0 driver driver
+          archive => title:x OR truck /1 driver => d2 truck driver
+          archive => truck /1 driver OR (yahoos car) => d2 truck driver d3 Yahoos car
+          archive => truck /1 driver^2 OR car => d2 truck driver d3 car
           archive => holdings § /1 113 => ``
           archive => negligense~ /s smith => d1 Smith negligence
           archive => smith /s *gence => d1 Smith negligence
@@ -142,7 +151,8 @@ class ConnectorsTest {
         "title:car +2 red",
         "kind:(a /2 b)",
         "car /5 §",
-        "holdings /1 § (113 OR found)",
+        "holdings /1 § (113 found)",
+        "car /5 () red",
         "car /5 *",
         "car /5 dr*ve~",
         "\"neglig! driver\"~3"
@@ -184,6 +194,19 @@ class ConnectorsTest {
     String open = "{\"query\":{\"match_phrase_prefix\":{\"body\":\"%swas s\"}}}".formatted(cited);
     assertThat(api.post("/law/_search?timeout=30s&sort=_id", open).ids())
         .containsExactly("mixed", "own");
+  }
+
+  @Test
+  void aTruncatedSideNeedsAllItsTerms() throws IOException {
+    Path legal = Path.of(System.getProperty("quillstone.home"), "docs/legal-mapping.json");
+    assertThat(api.send("PUT", "/cites?timeout=30s", Files.readString(legal)).status())
+        .isEqualTo(200);
+    put("cites", "reporter", "court at 98 F.Supp. 797");
+    put("cites", "name", "supreme court of F. Kennedy");
+
+    for (String typed : List.of("F.Supp* /5 court", "court /s F.Sup!")) {
+      assertThat(search("cites", typed, true).ids()).as(typed).containsExactly("reporter");
+    }
   }
 
   @Test

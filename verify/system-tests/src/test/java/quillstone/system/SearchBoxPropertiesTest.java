@@ -231,7 +231,9 @@ class SearchBoxPropertiesTest {
       assertThat(found("groups", BOX.formatted(typed))).as(typed).containsExactly("0");
     }
     for (String form : FORMS) {
-      assertThat(found("groups", form.formatted("the -storm"))).containsExactly("0");
+      assertThat(found("groups", form.formatted("the tenant -storm"))).containsExactly("0");
+      assertThat(found("groups", form.formatted("the -storm")))
+          .isEqualTo(found("groups", form.formatted("the")));
     }
   }
 

@@ -80,6 +80,11 @@ public final class SearchCommand implements Callable<Integer> {
       description = "The deadline of the answer, if not the cluster's own.")
   @Nullable String timeout;
 
+  @Option(
+      names = "--connectors",
+      description = "Read /5, /s, neglig! and the other connectors of legal research.")
+  boolean connectors;
+
   @Option(names = "--json", description = "Print the server's answer as it is.")
   boolean json;
 
@@ -89,7 +94,10 @@ public final class SearchCommand implements Callable<Integer> {
     if (timeout != null) {
       body.put("timeout", timeout);
     }
-    body.putObject("query").putObject("search_box").put("query", text());
+    body.putObject("query")
+        .putObject("search_box")
+        .put("query", text())
+        .put("connectors", connectors);
     if (!json) {
       body.putArray("_source").add("title");
     }

@@ -53,15 +53,17 @@ final class Alternatives {
   private static BooleanClause anyOf(List<BooleanClause> run) {
     var any = new BooleanQuery.Builder();
     for (BooleanClause clause : run) {
-      any.add(clause.isProhibited() ? allBut(clause) : clause.query(), Occur.SHOULD);
+      any.add(clause.isProhibited() ? allOf(List.of(clause)) : clause.query(), Occur.SHOULD);
     }
     return new BooleanClause(any.build(), Occur.MUST);
   }
 
-  private static Query allBut(BooleanClause excluded) {
-    return new BooleanQuery.Builder()
-        .add(excluded)
-        .add(MatchAllDocsQuery.INSTANCE, Occur.FILTER)
-        .build();
+  /** To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest. */
+  static Query allOf(List<BooleanClause> clauses) {
+    var all = new BooleanQuery.Builder().add(clauses);
+    if (clauses.stream().allMatch(BooleanClause::isProhibited)) {
+      all.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    }
+    return all.build();
   }
 }

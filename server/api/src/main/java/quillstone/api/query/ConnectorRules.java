@@ -6,9 +6,6 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quillstone.api.query.ConnectorChain.Either;
-import quillstone.api.query.ConnectorChain.Joined;
-import quillstone.api.query.ConnectorChain.Words;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
@@ -19,8 +16,9 @@ import quillstone.model.search.ProximityRule.Order;
 import quillstone.model.search.Query;
 
 /**
- * Makes a rule of a {@link ConnectorChain} for one field. A side of which nothing is indexed is
- * refused: no distance can be measured from it, and to leave it out would drop its connector.
+ * Makes a rule of a search box's {@linkplain BoxTree#isSide side or chain} for one field. A side of
+ * which nothing is indexed is refused: no distance can be measured from it, and to leave it out
+ * would drop its connector.
  *
  * @param searched all the fields in which the chain is looked for
  */
@@ -28,8 +26,7 @@ record ConnectorRules(Context context, Fields searched, Field field) {
   /** A search thread's stack holds a few frames for each word of a match. */
   private static final int MAX_MATCH_WORDS = 256;
 
-  static @Nullable Query query(
-      Context context, Fields fields, float tieBreaker, ConnectorChain chain) {
+  static @Nullable Query query(Context context, Fields fields, float tieBreaker, BoxTree chain) {
     if (!fields.boosts().isEmpty()
         && fields.boosts().keySet().stream().noneMatch(ConnectorRules::isText)) {
       throw ApiException.badRequest("connectors need a text field");
@@ -67,46 +64,51 @@ record ConnectorRules(Context context, Fields searched, Field field) {
     return field.type() == Mapping.Type.TEXT;
   }
 
-  private ProximityRule rule(ConnectorChain chain) {
+  private ProximityRule rule(BoxTree side) {
     context.expansion().countRule();
-    return switch (chain) {
-      case Words(List<TypedWord> words) -> words(words);
-      case Either(var alternatives) ->
+    return switch (side) {
+      case BoxTree.Any(var alternatives) ->
           ProximityRules.anyOf(alternatives.stream().map(this::rule).toList());
-      case Joined(var operands, var connectors) ->
-          new Chain(operands.stream().map(this::rule).toList(), connectors);
+      case BoxTree.Near(var sides, var connectors) ->
+          new Chain(sides.stream().map(this::rule).toList(), connectors);
+      default -> {
+        var row = new Row();
+        append(side, row);
+        yield row.finish();
+      }
     };
   }
 
-  private ProximityRule words(List<TypedWord> words) {
-    var row = new Row();
-    for (TypedWord word : words) {
-      switch (word) {
-        case TypedWord.Plain(String text) -> row.addText(SearchBox.unescaped(text));
-        case TypedWord.Prefix(String typed) -> {
-          String text = SearchBox.unescaped(typed);
-          int last = Analyzers.lastWordStart(field, text);
-          row.addText(text.substring(0, last));
-          row.add(context.text().typedPrefix(field, text.substring(last)));
-        }
-        case TypedWord.Fuzzy(String typed, String number) -> {
-          String text = SearchBox.unescaped(typed);
-          Fuzziness usual = Fuzziness.AUTOMATIC;
-          row.add(
-              usual
-                  .withEdits(usual.editsTyped(text, number))
-                  .nearTyped(context.text(), field, text));
-        }
-        case TypedWord.Wildcard(String pattern, String orText) ->
-            row.add(
-                Queries.bestOf(
-                    Stream.of(context.text().typedPattern(field, pattern), phrase(orText))
-                        .filter(Objects::nonNull)
-                        .toList(),
-                    0));
-      }
+  private void append(BoxTree side, Row row) {
+    switch (side) {
+      case BoxTree.Word word -> append(word.read(), row);
+      case BoxTree.Phrase phrase -> row.addText(phrase.text());
+      case BoxTree.OpenPhrase(var words) -> words.forEach(word -> append(word, row));
+      case BoxTree.Signed(var parts) -> parts.forEach(part -> append(part, row));
+      case BoxTree.Any _, BoxTree.Near _ -> row.add(rule(side));
+      default -> throw new IllegalArgumentException(side + " has no place in a text");
     }
-    return row.finish();
+  }
+
+  private void append(TypedWord word, Row row) {
+    var terms = new TypedTerms(context, field);
+    switch (word) {
+      case TypedWord.Plain(String text) -> row.addText(TypedWord.unescaped(text));
+      case TypedWord.Prefix(String typed) -> {
+        String text = TypedWord.unescaped(typed);
+        int open = terms.openFrom(text);
+        row.addText(text.substring(0, open));
+        row.add(terms.prefix(text.substring(open)));
+      }
+      case TypedWord.Fuzzy fuzzy -> row.add(terms.near(fuzzy));
+      case TypedWord.Wildcard(String pattern, String orText) ->
+          row.add(
+              Queries.bestOf(
+                  Stream.of(terms.fitting(pattern), phrase(orText))
+                      .filter(Objects::nonNull)
+                      .toList(),
+                  0));
+    }
   }
 
   private @Nullable Query phrase(String text) {
@@ -127,9 +129,15 @@ record ConnectorRules(Context context, Fields searched, Field field) {
       plain.add(text);
     }
 
-    void add(Query word) {
+    void add(@Nullable Query word) {
+      if (word != null) {
+        add(ProximityRules.of(field, word));
+      }
+    }
+
+    void add(ProximityRule part) {
       endText();
-      addPart(word);
+      addPart(part);
     }
 
     ProximityRule finish() {
@@ -156,16 +164,15 @@ record ConnectorRules(Context context, Fields searched, Field field) {
       skipped += tokens.isEmpty() ? 0 : tokens.getFirst().position();
       Query words = phrase(text);
       if (words != null) {
-        addPart(words);
+        addPart(ProximityRules.of(field, words));
         if (tokens.size() > 1) {
           skipped = Math.max(0, tokens.getLast().position() - tokens.get(tokens.size() - 2).end());
         }
       }
     }
 
-    private void addPart(Query words) {
-      parts.add(
-          ProximityRules.after(parts.isEmpty() ? 0 : skipped, ProximityRules.of(field, words)));
+    private void addPart(ProximityRule part) {
+      parts.add(ProximityRules.after(parts.isEmpty() ? 0 : skipped, part));
       skipped = 0;
     }
   }

@@ -14,8 +14,8 @@ import quillstone.http.Values;
 import quillstone.model.search.LuceneRewrite;
 
 /**
- * Finishes a query string with {@code words_in_any_field}. Its parser leaves a {@link LooseWord}
- * for each plain word, because what that matches depends on the words around it.
+ * Finishes a search box, or a query string with {@code words_in_any_field}. Its parser leaves a
+ * {@link LooseWord} for each plain word, because what that matches depends on the words around it.
  *
  * <p>Invariant: whether a document matches depends only on the fields that it has, and a group in
  * parentheses matches the same documents whether it is wanted or excluded.
@@ -38,13 +38,23 @@ final class LooseWords {
 
   /** The query, with no {@link LooseWord} left in it. */
   static Query resolve(Context context, Values options, Query parsed) {
-    var words = new LooseWords(context, Context.isAnd(options, "default_operator"));
+    boolean all = Context.isAnd(options, "default_operator");
+    return resolve(context, all, Queries.minimumOf(options) != null, parsed);
+  }
+
+  /** The same where a hit needs every word. */
+  static Query resolveRequired(Context context, Query parsed) {
+    return resolve(context, /* all= */ true, /* counted= */ false, parsed);
+  }
+
+  private static Query resolve(Context context, boolean all, boolean counted, Query parsed) {
+    var words = new LooseWords(context, all);
     words.findRows(parsed);
     words.endRow();
     if (context.dropped().isStrict()) {
       checkExcluded(parsed, context.dropped().isInExclusion());
     }
-    return resolved(parsed, Queries.minimumOf(options) != null);
+    return resolved(parsed, counted);
   }
 
   /** Reports what is excluded by words that are not indexed. A stop word among others is idle. */
@@ -61,6 +71,11 @@ final class LooseWords {
           } else {
             checkExcluded(clause.query(), excluded || clause.isProhibited());
           }
+        }
+        if (group.clauses().stream()
+            .anyMatch(each -> each.isRequired() && !(each.query() instanceof LooseWord))) {
+          // So is the sign of "§ 198*".
+          together.values().removeIf(text -> !TypedWord.hasLetterOrDigit(text));
         }
         together.forEach((fields, text) -> fields.checkHasWords(text, /* quoted= */ false));
       }
@@ -133,12 +148,16 @@ final class LooseWords {
 
   /**
    * A document may hold a word in a field that does not index it, so it need not be found by that
-   * word. It must still be found by one of the clauses, unless an exclusion stands beside them.
+   * word. It must still be found by one of the clauses, so that an exclusion never adds a hit. Only
+   * signs that no field indexes are idle beside one.
    */
   private static void addNeeded(
-      List<Query> peers, Occur occur, boolean excludes, BooleanQuery.Builder built) {
+      List<Query> peers, Occur occur, boolean besideExclusion, BooleanQuery.Builder built) {
     List<Query> wanted = peers.stream().filter(peer -> !onlyExcludes(peer)).toList();
-    var omissions = new Omissions(wanted.stream().map(LooseWords::omittersOf).toList(), excludes);
+    var omitters = wanted.stream().map(LooseWords::omittersOf).toList();
+    boolean areIdle =
+        besideExclusion && omitters.stream().allMatch(each -> each.contains(Queries.ALL));
+    var omissions = new Omissions(omitters, areIdle);
     int excused = 0;
     for (Query peer : peers) {
       var excuse = omissions.mayHold(omittersOf(peer));
@@ -146,7 +165,7 @@ final class LooseWords {
       built.add(excuse == null ? found : anyOf(List.of(found, LuceneRewrite.embed(excuse))), occur);
       excused += excuse == null ? 0 : 1;
     }
-    if (!excludes && excused > 0 && (excused == wanted.size() || occur == Occur.SHOULD)) {
+    if (!areIdle && excused > 0 && (excused == wanted.size() || occur == Occur.SHOULD)) {
       built.add(anyOf(wanted.stream().map(peer -> resolved(peer, false)).toList()), Occur.FILTER);
     }
   }
@@ -198,7 +217,7 @@ final class LooseWords {
     };
   }
 
-  private static Query anyOf(List<Query> queries) {
+  static Query anyOf(List<Query> queries) {
     var any = new BooleanQuery.Builder();
     queries.forEach(query -> any.add(query, Occur.SHOULD));
     return any.build();

@@ -17,8 +17,8 @@ final class Omissions {
   private final Set<Query> blind;
 
   /** Takes the {@link #omitters} of each of the clauses that a hit needs together. */
-  Omissions(List<Set<Query>> ofClauses, boolean besideExclusion) {
-    blind = besideExclusion ? Set.of() : common(ofClauses);
+  Omissions(List<Set<Query>> ofClauses, boolean areIdle) {
+    blind = areIdle ? Set.of() : common(ofClauses);
   }
 
   /** Those that omit all of the clauses. */

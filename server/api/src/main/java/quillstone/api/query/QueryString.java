@@ -5,14 +5,11 @@ import static quillstone.api.query.Queries.embed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.Token;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
@@ -22,7 +19,6 @@ import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
 import quillstone.model.schema.DateFormat;
-import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query.Boost;
 
@@ -37,24 +33,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private static final int MOD_NOT = 10;
 
-  /** A keyword may end in such signs, but no word of a text does. */
-  private static final Pattern PREFIX_AND_SIGNS =
-      Pattern.compile("((?:[^*?\\\\]|\\\\.)++)\\*(?:\\\\" + TypedWord.AFTER_OPERATOR + ")++");
-
-  /** Neither a plain word nor a plain number, whatever punctuation ends it. */
-  private static final Pattern CODE = Pattern.compile("(?U)(?!(?:\\p{Alpha}++|\\d++)\\W*+$).+");
-
   private final Context context;
   private final Fields defaultFields;
 
   /** Whether each word may be in another field: see {@link LooseWords}. */
   private final boolean loose;
-
-  /** Whether it comes from a {@link SearchBox}, whose user has no options to set. */
-  private final boolean typed;
-
-  /** What a search box has in the place of regular expressions. */
-  private final List<ConnectorChain> chains;
 
   private final boolean all;
   private final boolean analyzeWildcard;
@@ -83,18 +66,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       @Nullable String defaultField,
       List<String> specs,
       Values options,
-      boolean loose,
-      @Nullable List<ConnectorChain> ofBox) {
+      boolean loose) {
     super(defaultField, null);
     this.context = context;
     this.loose = loose;
-    this.typed = ofBox != null;
-    this.chains = ofBox == null ? List.of() : ofBox;
     this.defaultFields =
-        ofBox != null
-            ? context.boxFields()
-            : context.queryStringFields(
-                defaultField == null ? specs : List.of(defaultField), options);
+        context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
     this.leadingWildcards = options.flag("allow_leading_wildcard", true);
@@ -104,9 +81,8 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     // It is on unasked wherever all fields are searched, and must then hide no misspelt name.
     this.ofNames = options.flag("lenient", false) ? context.allowingUnmapped() : context;
     this.quoteSuffix = Context.quoteSuffix(options);
-    var plain =
+    this.dates =
         DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
-    this.dates = typed ? plain.withPeriods() : plain;
     setDefaultOperator(all ? Operator.AND : Operator.OR);
     setSplitOnWhitespace(loose);
     setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
@@ -126,16 +102,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   static quillstone.model.search.Query fromClause(Context context, Options options) {
     String given = QueryLimits.checkedText(options.required("query"), "(");
-    return fromText(
-        context,
-        options,
-        options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given),
-        /* ofBox= */ null);
-  }
-
-  /** The caller has held the text to its limits, as it was before any escaping. */
-  static quillstone.model.search.Query fromText(
-      Context context, Options options, String text, @Nullable List<ConnectorChain> ofBox) {
+    String text = options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given);
     List<String> specs = options.texts("fields");
     String defaultField = options.text("default_field");
     if (defaultField != null && !specs.isEmpty()) {
@@ -147,7 +114,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     var _ = options.choice("enable_position_increments", "true");
     String field = defaultField == null && specs.isEmpty() ? unnamed(context) : defaultField;
     return withMinimum(
-        new QueryString(context, field, specs, options, LooseWords.areWanted(options), ofBox)
+        new QueryString(context, field, specs, options, LooseWords.areWanted(options))
             .read(options, text),
         Queries.minimumOf(options));
   }
@@ -158,8 +125,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
             url.text("df") == null ? unnamed(context) : url.text("df"),
             List.of(),
             url,
-            /* loose= */ false,
-            /* ofBox= */ null)
+            /* loose= */ false)
         .read(url, CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
   }
 
@@ -215,11 +181,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     }
     Fields fields = fieldsOf(name);
     if (loose) {
-      return new LooseWord(
-          context,
-          text,
-          fields,
-          typed && name == null ? typedWord(text) : unquoted.search(fields, text));
+      return new LooseWord(context, text, fields, unquoted.search(fields, text));
     }
     Query words = embed(unquoted.search(fields, text));
     if (context.dropped().isStrict()) {
@@ -242,33 +204,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     int bounded = Math.clamp(slop, 0, Context.MAX_SLOP);
     Fields fields = fieldsOf(name).withSuffix(context, quoteSuffix);
     fields.checkHasWords(text, /* quoted= */ true);
-    return best(
-        fields,
-        text.length(),
-        each ->
-            isNoDateThere(name, each, text)
-                ? Queries.NONE
-                : context.text().phrase(each, text, bounded, dates));
-  }
-
-  /** A word of a search box, in any field. If it could be a code, it is an id too. */
-  private quillstone.model.search.@Nullable Query typedWord(String text) {
-    var words =
-        defaultFields.best(
-            tieBreaker,
-            text.length(),
-            each ->
-                isNoDateThere(null, each, text)
-                    ? Queries.NONE
-                    : context.text().words(each, text, all, dates));
-    return words == null || !CODE.matcher(text).matches()
-        ? words
-        : Queries.joined(List.of(words, ValueQueries.ids(List.of(text))), false);
-  }
-
-  /** Whoever types {@code § 1983} does not mean all that was published in that year. */
-  private boolean isNoDateThere(@Nullable String name, Field field, String text) {
-    return typed && name == null && field.type().isDate() && DateMath.isPeriod(text);
+    return best(fields, text.length(), each -> context.text().phrase(each, text, bounded, dates));
   }
 
   @Override
@@ -294,10 +230,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return best(
         fieldsOf(name),
         text.length(),
-        each ->
-            typed
-                ? context.text().typedPrefix(each, text)
-                : context.text().prefix(each, text, analyzeWildcard, all));
+        each -> context.text().prefix(each, text, analyzeWildcard, all));
   }
 
   @Override
@@ -307,29 +240,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         throw ApiException.badRequest(
             "[allow_leading_wildcard] is false, and so [" + pattern + "] is refused");
       }
-      Matcher prefix = PREFIX_AND_SIGNS.matcher(pattern);
-      boolean isPrefix = typed && prefix.matches();
-      var fitting =
-          fieldsOf(name)
-              .best(
-                  tieBreaker,
-                  pattern.length(),
-                  each ->
-                      !typed || each.type() != Mapping.Type.TEXT
-                          ? TextQueries.wildcard(each, pattern)
-                          : isPrefix
-                              ? context
-                                  .text()
-                                  .typedPrefix(each, SearchBox.unescaped(prefix.group(1)))
-                              : context.text().typedPattern(each, pattern));
-      if (fitting == null || !typed || name != null || !pattern.startsWith("*")) {
-        return embed(fitting);
-      }
-      // Pasted text has such stars for emphasis.
-      String plain = SearchBox.unescaped(pattern.replace('*', ' ')).strip();
-      var word = new LooseWord(context, plain, defaultFields, typedWord(plain));
-      word.alsoFoundBy(fitting);
-      return word;
+      return best(fieldsOf(name), pattern.length(), each -> TextQueries.wildcard(each, pattern));
     }
     if (name == null) {
       return best(defaultFields, 0, each -> ValueQueries.exists(context, each.name()));
@@ -339,9 +250,6 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   @Override
   protected float getFuzzyDistance(Token tilde, String word) {
-    if (typed) {
-      return fuzziness.editsTyped(word, tilde.image.substring(1));
-    }
     return tilde.image.length() == 1
         ? fuzziness.editsOf(word)
         : super.getFuzzyDistance(tilde, word);
@@ -350,22 +258,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   @Override
   protected @Nullable Query getFuzzyQuery(@Nullable String name, String text, float edits) {
     Fuzziness given = fuzziness.withEdits((int) edits);
-    return best(
-        fieldsOf(name),
-        text.length(),
-        each ->
-            typed
-                ? given.nearTyped(context.text(), each, text)
-                : TextQueries.fuzzy(each, text, given));
+    return best(fieldsOf(name), text.length(), each -> TextQueries.fuzzy(each, text, given));
   }
 
   @Override
   protected @Nullable Query getRegexpQuery(@Nullable String name, String text) {
-    if (typed) {
-      return embed(
-          ConnectorRules.query(
-              context, fieldsOf(name), tieBreaker, chains.get(Integer.parseInt(text))));
-    }
     return best(
         fieldsOf(name),
         text.length(),
@@ -375,11 +272,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   @Override
   protected @Nullable Query getBooleanQuery(List<BooleanClause> read) throws ParseException {
     List<BooleanClause> clauses = groupsAlternatives() ? alternatives.grouped(read) : read;
-    // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest.
-    if (!clauses.isEmpty() && clauses.stream().allMatch(BooleanClause::isProhibited)) {
-      clauses.add(new BooleanClause(MatchAllDocsQuery.INSTANCE, BooleanClause.Occur.FILTER));
-    }
-    return super.getBooleanQuery(clauses);
+    return clauses.isEmpty() ? null : Alternatives.allOf(clauses);
   }
 
   /** As in OpenSearch, each word of a run in one field counts for minimum_should_match. */
@@ -408,9 +301,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return name == null || name.equals(getField())
         ? defaultFields
         : Fields.matching(
-            ofNames,
-            List.of(name),
-            Leniency.asked(defaultFields.leniency() != Leniency.NONE && !typed));
+            ofNames, List.of(name), Leniency.asked(defaultFields.leniency() != Leniency.NONE));
   }
 
   private @Nullable Query best(

@@ -9,12 +9,9 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
-import quillstone.analysis.FoldingAnalyzer;
 import quillstone.analysis.InvalidValueException;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Analyzers;
@@ -31,11 +28,6 @@ import quillstone.model.search.Query;
  * One instance serves one request, and stops it as soon as it has too many.
  */
 final class TextQueries {
-  private static final Pattern ESCAPED_WILDCARD = Pattern.compile("\\\\[*?\\\\]");
-
-  /** These signs do not end a word that goes on after them. */
-  private static final Pattern PATTERN_WORD = Pattern.compile("(?U)[\\w*?]++(?:[.:'’][\\w*?]++)*+");
-
   /** A phrase whose readings have no more terms in all leaves room for other fields and clauses. */
   private static final int FEW_TERMS = 256;
 
@@ -239,46 +231,6 @@ final class TextQueries {
             ? near.apply(terms.getLast())
             : open.apply(new Query.Term(field.name(), terms.getLast())));
     return Queries.joined(words, true);
-  }
-
-  /**
-   * What a person means by a prefix: the words before its last, and one that starts as that does.
-   * The last may also be whole, and then be indexed without its ending or the signs after it.
-   */
-  Query typedPrefix(Field field, String text) {
-    if (field.type() != Mapping.Type.TEXT) {
-      return ValueQueries.prefix(field, text);
-    }
-    int start = Analyzers.lastWordStart(field, text);
-    String last = TermSpelling.typed(field).term(text.substring(start));
-    List<Query> clauses = terms(field, text.substring(0, start));
-    List<Query> endings = terms(field, text.substring(start));
-    endings.remove(new Query.Term(field.name(), last));
-    endings.add(ValueQueries.prefix(field, last));
-    clauses.add(endings.size() == 1 ? endings.getFirst() : Queries.anyOf(endings));
-    return Queries.joined(clauses, true);
-  }
-
-  /**
-   * What a person means by a pattern: each of its words, with or without wildcards.
-   *
-   * @param pattern has a backslash before each sign that is text
-   */
-  @Nullable Query typedPattern(Field field, String pattern) {
-    String plain = ESCAPED_WILDCARD.matcher(pattern).replaceAll(" ").replace("\\", "");
-    if (!TermSpelling.exact(field).equals(TermSpelling.UNCHANGED)) {
-      plain = FoldingAnalyzer.withWholeWords(plain);
-    }
-    var clauses = new ArrayList<Query>();
-    for (Matcher words = PATTERN_WORD.matcher(plain); words.find(); ) {
-      String word = words.group();
-      if (word.contains("*") || word.contains("?")) {
-        clauses.add(wildcard(field, word));
-      } else {
-        clauses.addAll(terms(field, word));
-      }
-    }
-    return clauses.isEmpty() ? null : Queries.joined(clauses, true);
   }
 
   /** A rule for each word of a text field's text, or each run that has several readings. */

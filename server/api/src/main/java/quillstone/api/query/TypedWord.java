@@ -1,7 +1,6 @@
 package quillstone.api.query;
 
-import static quillstone.api.query.SearchBox.pattern;
-
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.http.ApiException;
@@ -34,6 +33,51 @@ sealed interface TypedWord {
   /** A sign that a sentence may have after a word's operator, as in {@code e-mai*,}. */
   String AFTER_OPERATOR = "[\\p{Po}\\p{Pe}\\p{Pf}~&&[^*\\\\]]";
 
+  /** White space that an analyzer may keep within a word, as where a line was broken. */
+  String INNER_SPACE = "\\u00AD\\s++(?=\\p{L})|\\u202F(?<=\\w.)(?=\\w)";
+
+  static Pattern pattern(String regex) {
+    return Pattern.compile(regex, Pattern.UNICODE_CHARACTER_CLASS | Pattern.DOTALL);
+  }
+
+  /** Escapes every sign but these, unless it is escaped already. */
+  static String escaped(String word, String operators) {
+    return Grammar.SIGN
+        .matcher(word)
+        .replaceAll(sign -> operators.contains(sign.group()) ? "$1" : "\\\\$1");
+  }
+
+  static String unescaped(String word) {
+    return word.indexOf('\\') < 0 ? word : Grammar.ESCAPED_SIGN.matcher(word).replaceAll("$1");
+  }
+
+  static boolean hasLetterOrDigit(String text) {
+    return Grammar.LETTER_OR_DIGIT.matcher(text).find();
+  }
+
+  /** Whether it is punctuation or symbols alone, like {@code §}. An emoji is a word. */
+  static boolean isSigns(String word, boolean inField) {
+    return !word.equals("*")
+        && !hasLetterOrDigit(word)
+        && word.codePoints().noneMatch(Character::isEmojiPresentation)
+        && word.codePoints().noneMatch(Character::isExtendedPictographic)
+        && of(word, inField) instanceof Plain;
+  }
+
+  /** Spells {@code neglig!} as a prefix. */
+  static String withAsterisks(String words) {
+    return words.indexOf('!') < 0 ? words : Grammar.TRUNCATION.matcher(words).replaceAll("*");
+  }
+
+  /** The words between a phrase's quotes, where connectors are on. */
+  static List<TypedWord> ofPhrase(String typed) {
+    return Grammar.IN_PHRASE
+        .matcher(withAsterisks(typed))
+        .results()
+        .map(word -> of(word.group(), /* inField= */ false))
+        .toList();
+  }
+
   /** After a field's name, every star and question mark is a wildcard. */
   static TypedWord of(String word, boolean inField) {
     return word.indexOf('*') < 0 && word.indexOf('?') < 0 && word.indexOf('~') < 0
@@ -45,6 +89,13 @@ sealed interface TypedWord {
   final class Grammar {
     private static final String SIGNS = AFTER_OPERATOR + "*+";
     private static final String HAS_WORD = "(?=[^~]*?[\\p{L}\\p{N}])";
+
+    private static final Pattern LETTER_OR_DIGIT = pattern("[\\p{L}\\p{N}]");
+    private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
+    private static final Pattern ESCAPED_SIGN = pattern("\\\\([^\\p{L}\\p{N}])");
+    private static final Pattern IN_PHRASE = pattern("(?:" + INNER_SPACE + "|\\S)++");
+    private static final Pattern TRUNCATION =
+        pattern("(?<=[\\p{L}\\p{N}\\p{M}])[!*]" + SIGNS + "(?!\\S)");
 
     /** Between two numbers, a tilde marks a range. */
     private static final Pattern FUZZY =
@@ -87,15 +138,14 @@ sealed interface TypedWord {
       if (wildcard.matches()) {
         String pattern = wildcard.group(1);
         return new Wildcard(
-            SearchBox.escaped(pattern, "*?"),
-            inField || SURE_PATTERN.matcher(pattern).matches() ? "" : word);
+            escaped(pattern, "*?"), inField || SURE_PATTERN.matcher(pattern).matches() ? "" : word);
       }
       Matcher prefix = PREFIX.matcher(word);
       if (prefix.matches() && !(inField && WILDCARD_VALUE.matcher(prefix.group(1)).matches())) {
         return new Prefix(prefix.group(1));
       }
       return inField && WILDCARD_VALUE.matcher(word).matches()
-          ? new Wildcard(SearchBox.escaped(word, "*?"), "")
+          ? new Wildcard(escaped(word, "*?"), "")
           : new Plain(word);
     }
   }

@@ -1,0 +1,54 @@
+package quillstone.api.query;
+
+import java.util.List;
+import java.util.stream.Stream;
+import quillstone.model.schema.Mapping;
+
+/**
+ * What the mapping says of a name before a colon in a search box.
+ *
+ * @param searched what is a field in any index of the request is one in all of them
+ */
+record BoxNames(Context context, Mapping searched) {
+  static final String TITLE = "title";
+
+  /** Whether it is a field, an alias of one, an object above either, or a pattern that fits. */
+  boolean isMapped(String name) {
+    if (name.contains("*")) {
+      return name.codePoints().anyMatch(Character::isLetter) && !fitting(name).isEmpty();
+    }
+    String within = name + ".";
+    return mappings()
+        .flatMap(
+            each ->
+                Stream.concat(
+                    each.declared().stream().map(Mapping.Field::name),
+                    each.rules().aliases().keySet().stream()))
+        .anyMatch(known -> known.equals(name) || known.startsWith(within));
+  }
+
+  /** Whether its values are cut into words. Otherwise each of their signs counts. */
+  boolean holdsText(String name) {
+    Stream<Mapping.Field> fields =
+        name.contains("*") ? fitting(name).stream() : mappings().map(each -> each.field(name));
+    return fields.anyMatch(field -> field != null && field.type() == Mapping.Type.TEXT);
+  }
+
+  boolean hasTitle() {
+    Mapping.Field title = context.mapping().field(TITLE);
+    return title != null && title.type() == Mapping.Type.TEXT;
+  }
+
+  /** For a name that is searched as text, but may as well be a slip. */
+  void reportMissing(String name) {
+    context.dropped().missing(name);
+  }
+
+  private List<Mapping.Field> fitting(String pattern) {
+    return context.expansion().fitting(pattern);
+  }
+
+  private Stream<Mapping> mappings() {
+    return Stream.of(context.mapping(), searched);
+  }
+}

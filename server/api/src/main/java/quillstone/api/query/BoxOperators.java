@@ -1,0 +1,223 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.query.BoxToken.Kind;
+import quillstone.api.query.BoxTree.All;
+import quillstone.api.query.BoxTree.Any;
+import quillstone.api.query.BoxTree.Boosted;
+import quillstone.api.query.BoxTree.Near;
+import quillstone.api.query.BoxTree.Not;
+import quillstone.api.query.BoxTree.Signed;
+import quillstone.api.query.BoxTree.Word;
+import quillstone.http.ApiException;
+import quillstone.model.search.ProximityRule.Connector;
+import quillstone.model.search.ProximityRule.Passage;
+
+/**
+ * Joins the operands within one pair of a search box's parentheses. From the tightest, it binds
+ * {@code OR} between a connector's sides, the connectors of words, sentences and paragraphs, the
+ * minus, any other {@code OR}, {@code NOT} and {@code %}, and {@code AND}.
+ */
+final class BoxOperators {
+  // Only where its words are this near is a document's text read, to see where its passages end.
+  private static final int MAX_SENTENCE_WORDS = 100;
+  private static final int MAX_PARAGRAPH_WORDS = 400;
+
+  private static final int MAX_CONNECTORS = 32;
+
+  /** An operand, with the operators between it and the one before. */
+  private record Item(List<BoxToken> before, BoxTree operand, float boost) {
+    long count(Kind kind) {
+      return before.stream().filter(token -> token.kind() == kind).count();
+    }
+
+    boolean has(Kind kind) {
+      return count(kind) > 0;
+    }
+
+    boolean isNegated() {
+      return has(Kind.MINUS) || has(Kind.NOT) || has(Kind.BUT_NOT);
+    }
+
+    @Nullable Connector connector() {
+      return has(Kind.CONNECTOR) ? connectorOf(before.getFirst().text()) : null;
+    }
+
+    BoxTree tree() {
+      return negated(boost == 1 ? operand : new Boosted(operand, boost), count(Kind.MINUS));
+    }
+  }
+
+  private final List<Item> items = new ArrayList<>();
+
+  /** The operators since the last operand. */
+  private final List<BoxToken> waiting = new ArrayList<>();
+
+  void addOperand(BoxTree operand) {
+    var item = new Item(List.copyOf(waiting), operand, 1);
+    if (item.has(Kind.CONNECTOR)
+        && (waiting.size() > 1 || items.isEmpty() || !areSides(items.getLast(), item))) {
+      refuseConnector();
+    }
+    items.add(item);
+    waiting.clear();
+  }
+
+  /** One with nothing to its left to act on is text, as in {@code OR Books}. */
+  void addOperator(BoxToken token) {
+    if (token.kind() == Kind.BOOST && waiting.isEmpty() && !items.isEmpty()) {
+      Item last = items.removeLast();
+      float boost = last.boost * Float.parseFloat(token.text().substring(1));
+      items.add(new Item(last.before, last.operand, Math.min(boost, Queries.MAX_BOOST)));
+    } else if (token.kind() == Kind.BOOST || (token.kind() == Kind.OR && items.isEmpty())) {
+      addAsText(token);
+    } else {
+      waiting.add(token);
+    }
+  }
+
+  /** The operators that wait for one are text, as in {@code Portland, OR}. */
+  void lackOperand() {
+    refuseConnector();
+    List<BoxToken> dangling = List.copyOf(waiting);
+    waiting.clear();
+    dangling.forEach(this::addAsText);
+  }
+
+  /** Null if there was no operand. */
+  @Nullable BoxTree tree() {
+    lackOperand();
+    var parts = new ArrayList<BoxTree>();
+    List<Item> joined = withChains();
+    for (int from = 0, to = 1; from < joined.size(); from = to++) {
+      while (to < joined.size() && joined.get(to).has(Kind.OR)) {
+        to++;
+      }
+      parts.add(alternatives(joined.subList(from, to)));
+    }
+    return parts.isEmpty() ? null : parts.size() == 1 ? parts.getFirst() : new All(parts);
+  }
+
+  /** {@code AND} says no more than a space, and a lone sign nothing that a hit must have. */
+  private void addAsText(BoxToken token) {
+    if (token.kind() != Kind.AND && TypedWord.hasLetterOrDigit(token.text())) {
+      addOperand(Word.plain(token.text()));
+    }
+  }
+
+  private void refuseConnector() {
+    for (BoxToken token : waiting) {
+      if (token.kind() == Kind.CONNECTOR) {
+        throw ApiException.badRequest(
+            ("[%1$s] needs a word, a phrase, or alternatives in parentheses on each side,"
+                    + " as in (car OR auto) %1$s \"red light\"; to name a field, write title:(a %1$s b)")
+                .formatted(token.text()));
+      }
+    }
+  }
+
+  private static boolean areSides(Item left, Item right) {
+    return left.boost == 1 && !right.isNegated() && left.operand.isSide() && right.operand.isSide();
+  }
+
+  /** Makes one item of each chain. What stands before its start or after its end governs it all. */
+  private List<Item> withChains() {
+    var joined = new ArrayList<Item>();
+    for (int from = 0, to = 1; from < items.size(); from = to++) {
+      while (to < items.size()
+          && (items.get(to).has(Kind.CONNECTOR) || items.get(to).has(Kind.OR))
+          && areSides(items.get(to - 1), items.get(to))) {
+        to++;
+      }
+      List<Item> run = items.subList(from, to);
+      if (run.stream().noneMatch(item -> item.has(Kind.CONNECTOR))) {
+        joined.addAll(run);
+        continue;
+      }
+      BoxTree chain = chain(run, Passage.PARAGRAPH);
+      if (connectorsIn(chain) > MAX_CONNECTORS) {
+        throw ApiException.badRequest(
+            "at most " + MAX_CONNECTORS + " connectors may be joined together");
+      }
+      joined.add(new Item(run.getFirst().before, chain, run.getLast().boost));
+    }
+    return joined;
+  }
+
+  /** Cuts at the connectors of this passage, or at those of a number of words if it is null. */
+  private static BoxTree chain(List<Item> run, @Nullable Passage passage) {
+    var sides = new ArrayList<BoxTree>();
+    var connectors = new ArrayList<Connector>();
+    for (int from = 0, to = 1; to <= run.size(); to++) {
+      Connector next = to < run.size() ? run.get(to).connector() : null;
+      if (next != null && next.passage() == passage) {
+        connectors.add(next);
+      } else if (to < run.size()) {
+        continue;
+      }
+      List<Item> side = run.subList(from, to);
+      sides.add(
+          passage == null
+              ? anyOf(side.stream().map(Item::operand).toList())
+              : chain(side, passage == Passage.PARAGRAPH ? Passage.SENTENCE : null));
+      from = to;
+    }
+    return connectors.isEmpty() ? sides.getFirst() : new Near(sides, connectors);
+  }
+
+  private static int connectorsIn(BoxTree side) {
+    return switch (side) {
+      case Near(var sides, var connectors) -> connectors.size() + connectorsIn(sides);
+      case Any(var alternatives) -> connectorsIn(alternatives);
+      case Signed(var parts) -> connectorsIn(parts);
+      default -> 0;
+    };
+  }
+
+  private static int connectorsIn(List<BoxTree> sides) {
+    return sides.stream().mapToInt(BoxOperators::connectorsIn).sum();
+  }
+
+  private static Connector connectorOf(String typed) {
+    String spelled = typed.toLowerCase(Locale.ROOT);
+    boolean ordered = spelled.startsWith("+") || spelled.startsWith("pre");
+    String reach = spelled.substring(Math.max(spelled.indexOf('/'), 0) + 1);
+    return switch (reach) {
+      case "s" -> new Connector(ordered, MAX_SENTENCE_WORDS, Passage.SENTENCE);
+      case "p" -> new Connector(ordered, MAX_PARAGRAPH_WORDS, Passage.PARAGRAPH);
+      default -> new Connector(ordered, Math.max(1, Integer.parseInt(reach)), null);
+    };
+  }
+
+  /**
+   * Items that {@code OR} joins. A {@code NOT} excludes those up to the next that has a negation of
+   * its own, so that {@code NOT a OR NOT b} has two alike. A leading {@code %} excludes them all.
+   */
+  private static BoxTree alternatives(List<Item> run) {
+    var any = new ArrayList<BoxTree>();
+    for (int from = 0, to = 1; from < run.size(); from = to++) {
+      Item first = run.get(from);
+      long nots = first.count(Kind.NOT) + (from == 0 ? 0 : first.count(Kind.BUT_NOT));
+      while (to < run.size() && !run.get(to).isNegated()) {
+        to++;
+      }
+      any.add(negated(anyOf(run.subList(from, to).stream().map(Item::tree).toList()), nots));
+    }
+    return negated(anyOf(any), run.getFirst().count(Kind.BUT_NOT));
+  }
+
+  private static BoxTree anyOf(List<BoxTree> alternatives) {
+    var flat = new ArrayList<BoxTree>();
+    for (BoxTree each : alternatives) {
+      flat.addAll(each instanceof Any(var inner) ? inner : List.of(each));
+    }
+    return flat.size() == 1 ? flat.getFirst() : new Any(flat);
+  }
+
+  private static BoxTree negated(BoxTree tree, long times) {
+    return times % 2 == 0 ? tree : new Not(tree);
+  }
+}
