@@ -16,6 +16,8 @@
 A write with another routing gets 409, and a read 404. A delete gets 409 where OpenSearch gives 404, since the id is still taken.
 A request with no routing means the id alone, so that operators, jobs and takedowns need not know it. Only a put must name it, because a put would replace it.
 
+Since 0.7 [a new document with none answers to none, and the order of versions keeps routings apart](routed-order.md). The rest is as it was decided for 0.6.
+
 A document with none answers to any routing, and takes the first that a write gives it. Earlier releases stored none, and their programs go on sending one.
 We weighed marking new documents as having none on purpose. A backup or a reindex would have had to carry the mark for every document, so it was not built: a routed put can replace a document that was put with none.
 

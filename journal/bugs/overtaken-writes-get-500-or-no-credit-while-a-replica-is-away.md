@@ -38,6 +38,10 @@ Of 1,000 simulated races each, in which every message takes up to 400 ms:
 
 Counting a majority of "stored after its rival" alone changed almost nothing in such races, since most writes arrive first. Resent claims and copies from a peer's log also counted as readers at first, which cost most of the gain.
 
-**What is left** is a true 500. A third write or a `GET` has rested on the write, or one of the majority never heard its claim in time, or the rival's coordinator died. Stored again, it could take effect twice.
+## The rest
+
+A third write or a `GET` may have rested on the write, or one of the majority never heard its claim in time, or the rival's coordinator died. Stored again, it could take effect twice. That was a 500 in 0.6, though the write is durable and only its label is in doubt. It is now acknowledged, and says `updated` or `not_found`. In [a routed index](../routed-order.md) writes make no claims, and learn their outcome from the versions that follow.
+
+A 500 is left for a creation and a write with `if_seq_no`, for a put whose id another routing may have taken, and for a versioned write that may still stand on top of its rivals. That one did not come first, so `updated` would be untrue of any order. We first kept the 500 for every versioned write, and the simulation's promise of service failed in seed 2285 of `SMALL`. Replicas now say whether a greater version has come.
 
 **Tests.** `OvertakenWritesTest`, and `OverlappingWritesTest.aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused`.
