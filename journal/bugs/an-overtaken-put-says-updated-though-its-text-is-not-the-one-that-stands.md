@@ -7,6 +7,7 @@
 **Cause.** The overtaken put arrived just ahead of its rival, and a reader was shown it. It could then not be stored again after the rival, which had been cleared to say `created`.
 
 **Fix.** A replica that has a write ahead of its rival calls it challenged. A reader then needs a ballot, and waits out the rival's lease of 100 ms. The rival arrives, nobody has seen the first put, and it is stored afresh.
+That alone did not pass the case. A put also gave up asking once its rival was in the replicas' logs, though it is void only once that is in their indices too. It now asks again.
 
 **What is left.** If the rival is held up for 100 ms too, the reader must go on, since that coordinator may be dead. The same holds if a conditional write rests on the put, or a replica has forgotten its claim. Once the put was shown, the only true answers are `created` for it and `updated` for the rival. The two coordinators hear different majorities, so to agree on that they need a consensus on each overtaking.
 
@@ -19,6 +20,6 @@
 
 docs/promises.md allows this answer.
 
-**Tests.** `OvertakenWritesTest.aReaderWaitsForTheRivalOfAnOvertakenPut`. `evenIfTheRivalIsHeldUpToo` is marked `@KnownBug`.
+**Tests.** `OvertakenWritesTest.aReaderWaitsForTheRivalOfAnOvertakenPut` and `aPutThatArrivesJustAheadOfItsRivalComesAfterIt`. `evenIfTheRivalIsHeldUpToo` is marked `@KnownBug`.
 
 **Cost.** A `GET` of such an id waits for up to 100 ms.

@@ -113,6 +113,31 @@ class OvertakenWritesTest {
     assertThat(s.get().head().live()).isTrue();
   }
 
+  /** In some rounds the rival is in the log, and not yet in the index, as the put is answered. */
+  @Test
+  void aPutThatArrivesJustAheadOfItsRivalComesAfterIt() {
+    for (int round = 0; round < 40; round++) {
+      String id = ID + round;
+      var one = new Write(Action.PUT, id, 0, Filing.source(++serial, 1));
+      var two = new Write(Action.PUT, id, 0, Filing.source(++serial, 1));
+      Fabric.Rule first = s.fabric.hold(carrying(one));
+      Fabric.Rule second = s.fabric.hold(carrying(two));
+      var overtaken = begin(X, one);
+      s.await(() -> first.count() > 0);
+      var rival = begin(Y, two);
+      s.await(() -> second.count() > 0);
+
+      first.lift();
+      s.world.runFor(round * MILLIS / 10);
+      second.lift();
+
+      s.world.await(rival);
+      s.world.await(overtaken);
+      Outcome read = s.world.await(s.client(Y).get(List.of(id), SECONDS)).getFirst();
+      assertThat(((Outcome.Found) read).change().body()).isEqualTo(one.body());
+    }
+  }
+
   @Test
   void aReaderWaitsForTheRivalOfAnOvertakenPut() {
     readBetweenAPutAndItsRival(/* rivalsDelayNanos= */ 20 * MILLIS);

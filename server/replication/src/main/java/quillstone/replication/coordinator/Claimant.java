@@ -316,7 +316,10 @@ final class Claimant {
       operation.proposer(quorums).beginAfresh();
       return true;
     }
-    boolean mayLearnMore = !isRivalSent(reports) || (mayBeginAfresh && credit == Credit.UNKNOWN);
+    // A rival that is in a replica's log has not covered it until it is in the index too.
+    boolean mayYetBeVoid =
+        credit == Credit.UNKNOWN || !reports.stream().allMatch(Overtaken::covered);
+    boolean mayLearnMore = !isRivalSent(reports) || (mayBeginAfresh && mayYetBeVoid);
     if (!mayLearnMore || doubts == MAX_DOUBTS) {
       return false;
     }
