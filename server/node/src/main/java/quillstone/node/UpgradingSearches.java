@@ -21,11 +21,8 @@ import quillstone.model.search.Searches;
 /** While some node is of the earlier release, sends no search that it would fail or misread. */
 record UpgradingSearches(Searches searches, Mapping mapping, Controllers controllers)
     implements Searches {
-  /** From this feature version on, shards match fuzzy words and later fields themselves. */
-  private static final int WHOLE_FILTERS = 9;
-
   static Searches around(Searches searches, CollectionEntry collection, Controllers controllers) {
-    return controllers.state().featureVersion() >= WHOLE_FILTERS
+    return controllers.state().featureVersion() >= FeatureVersion.WHOLE_FILTERS
         ? searches
         : new UpgradingSearches(searches, collection.spec().mapping(), controllers);
   }
@@ -38,7 +35,7 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
   @Override
   public CompletableFuture<Answer> search(Search asked, boolean fresh, long deadlineNanos) {
     int version = controllers.state().featureVersion();
-    Search search = version >= WHOLE_FILTERS ? asked : withListedFilter(asked);
+    Search search = version >= FeatureVersion.WHOLE_FILTERS ? asked : withListedFilter(asked);
     if (version >= FeatureVersion.SCROLL_LISTS) {
       return searches.search(search, fresh, deadlineNanos);
     }

@@ -95,6 +95,9 @@ public final class FeatureVersion {
    */
   public static final int ROUTED_ORDER = 9;
 
+  /** From here on shards match the fuzzy words and later fields of an alias's filter themselves. */
+  public static final int WHOLE_FILTERS = 9;
+
   private FeatureVersion() {}
 
   /**
