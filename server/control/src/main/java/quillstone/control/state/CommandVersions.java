@@ -66,6 +66,7 @@ public final class CommandVersions {
           FeatureVersion.EARLY_COPIES;
       case CollectionCommand.OnOffsite on ->
           on.command() instanceof OffsiteCommand.Supplied
+                  || on.command() instanceof OffsiteCommand.Locate
               ? FeatureVersion.COVERAGE
               : FeatureVersion.OFFSITE;
       case CollectionCommand.Route _ -> FeatureVersion.ROUTED_ORDER;
