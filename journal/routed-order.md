@@ -40,3 +40,14 @@ A reviewer, a model, tried the last three in an exhaustive model of three replic
 - A routed index has two rounds as before, and goes on with a replica away, now also after a restart. Each row has some 16 more bytes.
 - Writes of one busy id take turns. A dead coordinator holds an id for 500 ms, not 100 ms. A write with a version or a condition that is overtaken after that may get 500, and so does a put that another routing has overtaken.
 - The first routing needs the controllers. Versioned writes of a routed index get 503 while an override has left out a copy. Routed writes get 503 until a restore has ended.
+
+## Measured
+
+Three nodes on four shared cores were upgraded one by one from `db8e610e`, with pauses of up to 0.7 s, while three puts of two routings raced for each of 5,142 ids. No id had two routings acknowledged, lost its routing, or was created twice. The same run timed these once each, so they show only that nothing is far slower.
+
+| | `db8e610e` | routed order |
+| --- | --- | --- |
+| 30,000 routed creations in bulks | 2.2 s | 1.6 s |
+| 600 puts of one id by 12 clients | 2.8 s | 2.5 s |
+
+Fresh seeds of the simulation gave no wrong answer: 4,000 of `SMALL`, 2,500 of `CONDITIONS`, 800 of `UPGRADE` and 250 of `OVERRIDE`. Seeds 5100691 and 5101178 of `SMALL` broke the promise of service. In each a write that was under way at the first routing got 500. They were not traced further.

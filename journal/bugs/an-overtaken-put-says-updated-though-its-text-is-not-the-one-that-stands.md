@@ -18,7 +18,7 @@ That alone did not pass the case. A put also gave up asking once its rival was i
 | Have the reader wait for the rival without end | A dead coordinator then blocks reads. |
 | A ballot for every write, as in a routed index | A busy id is 3.5 times slower. And a put that finds only later writes still cannot tell whether they built on it, unless versions keep their history. |
 
-docs/promises.md allows this answer.
+The case used to fail within 23 to 109 pauses. It now failed at the 1,530th, while a build shared its four cores. docs/promises.md allows this answer.
 
 **Tests.** `OvertakenWritesTest.aReaderWaitsForTheRivalOfAnOvertakenPut` and `aPutThatArrivesJustAheadOfItsRivalComesAfterIt`. `evenIfTheRivalIsHeldUpToo` is marked `@KnownBug`.
 
