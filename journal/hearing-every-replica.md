@@ -31,7 +31,7 @@ A write that got no acknowledgement can be on one replica alone. Six cases had o
 
 ## Wrong guesses
 
-- *A replica that answers has shown all that it has.* It answered for what was durable. A write behind a stalled fsync came to light afterwards, so it now answers once all that it has taken is in its log.
+- *A replica that answers has shown all that it has.* It answered for what was durable. A write behind a stalled fsync could come to light afterwards, as reading showed and a mutant confirms. So it now answers once all that it has taken is in its log.
 - *Any restore that has yet to write its takedowns must hold a successor back.* A staged one need not, as `RestoredTakedownsTest` showed.
 - *The silent replicas are those of the last view.* A join renews its view every 3 s, so the 503 once named a sound node too.
 
