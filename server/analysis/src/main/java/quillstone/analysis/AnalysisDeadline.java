@@ -1,5 +1,6 @@
 package quillstone.analysis;
 
+import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
 
 /**
@@ -11,6 +12,17 @@ public final class AnalysisDeadline {
   private static final long FREE_STEPS = 1 << 20;
 
   private static final ScopedValue<AnalysisDeadline> CURRENT = ScopedValue.newInstance();
+
+  /** Bound while the thread is one that other requests wait for. */
+  private static final ScopedValue<Boolean> HURRIED = ScopedValue.newInstance();
+
+  private static final class NotQuickException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NotQuickException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
 
   private final Runnable check;
   private long steps;
@@ -24,6 +36,25 @@ public final class AnalysisDeadline {
     return ScopedValue.where(CURRENT, new AnalysisDeadline(check)).call(work::get);
   }
 
+  /**
+   * The work's result, or null as soon as it proves to take more than some milliseconds. It must
+   * change nothing, since another thread then does it again.
+   */
+  public static <T> @Nullable T ifQuick(Supplier<T> work) {
+    try {
+      return ScopedValue.where(HURRIED, true).call(work::get);
+    } catch (NotQuickException _) {
+      return null;
+    }
+  }
+
+  /** Notes that what comes next may take long, whatever its steps. */
+  static void reportSlowWork() {
+    if (HURRIED.isBound()) {
+      throw new NotQuickException();
+    }
+  }
+
   /** Notes terms that any analyzer has given, since one that is built in has no budget. */
   public static void reportTerms(int terms) {
     report((long) WorkBudget.STEPS_PER_TERM * terms);
@@ -35,6 +66,7 @@ public final class AnalysisDeadline {
       AnalysisDeadline own = CURRENT.get();
       own.steps += steps;
       if (own.steps > FREE_STEPS) {
+        reportSlowWork();
         own.check.run();
       }
     }

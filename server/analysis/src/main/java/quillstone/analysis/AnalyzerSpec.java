@@ -36,6 +36,18 @@ public record AnalyzerSpec(String name, String definition) {
     return !isShort() && !BuiltAnalyzers.SHARED.has(this);
   }
 
+  /** Does ahead of time what would make its first use slow. Throws as {@link #analyzer} does. */
+  public void prepare() {
+    if (isSlowToBuild()) {
+      var _ = analyzer();
+    }
+    if (definition.contains("icu_transform")) {
+      PartSettings.parse(definition).parts("filter").stream()
+          .filter(it -> it.isAnyOf("icu_transform"))
+          .forEach(IcuParts::loadRules);
+    }
+  }
+
   public boolean isShort() {
     return definition.length() <= QUICK_CHARS;
   }

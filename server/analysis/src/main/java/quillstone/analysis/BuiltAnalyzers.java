@@ -58,7 +58,13 @@ final class BuiltAnalyzers {
   Analyzer of(AnalyzerSpec spec) {
     Slot slot = inUse.get(spec);
     Analyzer built = slot.built;
-    return built == null ? slot.build() : built;
+    if (built != null) {
+      return built;
+    }
+    if (!spec.isShort()) {
+      AnalysisDeadline.reportSlowWork();
+    }
+    return slot.build();
   }
 
   boolean has(AnalyzerSpec spec) {

@@ -1,5 +1,8 @@
 package quillstone.analysis;
 
+import com.ibm.icu.lang.UProperty;
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Replaceable;
 import com.ibm.icu.text.ReplaceableString;
@@ -35,10 +38,7 @@ final class IcuParts {
 
   static Part<TokenStream> transforming(PartSettings settings) {
     String id = settings.text("id", "Null");
-    int direction =
-        settings.choice("dir", "forward", "reverse").equals("forward")
-            ? Transliterator.FORWARD
-            : Transliterator.REVERSE;
+    int direction = directionOf(settings);
     if (id.length() > MAX_ID_CHARS || id.chars().filter(it -> it == ';').count() > MAX_TRANSFORMS) {
       throw settings.invalid("has an [id] that is too long");
     }
@@ -50,9 +50,25 @@ final class IcuParts {
     return new Part<>(
         Part.Kind.CHARS,
         (in, budget) ->
-            new ICUTransformFilter(
-                new Charged(in, budget),
-                bounded(Transliterator.getInstance(id, direction), budget)));
+            new TransformedTerms(
+                in, bounded(Transliterator.getInstance(id, direction), budget), budget));
+  }
+
+  /** A transform such as {@code Any-Latin} loads each script's rules when it first meets that. */
+  static void loadRules(PartSettings settings) {
+    // One at a time, since a chain of them may multiply a text.
+    for (Transliterator each :
+        Transliterator.getInstance(settings.text("id", "Null"), directionOf(settings)).getElements()) {
+      for (int script = 0; script <= UCharacter.getIntPropertyMaxValue(UProperty.SCRIPT); script++) {
+        var _ = each.transliterate(UScript.getSampleString(script));
+      }
+    }
+  }
+
+  private static int directionOf(PartSettings settings) {
+    return settings.choice("dir", "forward", "reverse").equals("forward")
+        ? Transliterator.FORWARD
+        : Transliterator.REVERSE;
   }
 
   /** Lucene speeds up a single transform only if it gets that itself. */
@@ -98,26 +114,6 @@ final class IcuParts {
     private void charge(int length) {
       budget.checkLength(length);
       budget.spend(1 + length / CHARS_MOVED_PER_STEP);
-    }
-  }
-
-  /** Pays for a term before it is transformed. Each replacement moves the rest of it. */
-  private static final class Charged extends TokenFilter {
-    private static final int STEPS_PER_CHAR = 200;
-
-    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
-    private final WorkBudget budget;
-
-    Charged(TokenStream input, WorkBudget budget) {
-      super(input);
-      this.budget = budget;
-    }
-
-    @Override
-    public boolean incrementToken() throws IOException {
-      boolean more = input.incrementToken();
-      budget.spend(more ? (long) term.length() * (STEPS_PER_CHAR + term.length() / 8) : 0);
-      return more;
     }
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.analysis;
 
+import java.util.function.Consumer;
 import com.ibm.icu.text.Normalizer2;
 import java.io.IOException;
 import java.io.Reader;
@@ -16,18 +17,59 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
  * been acknowledged must always give the same terms.
  */
 public final class Rescans {
-  private static final ScopedValue<Boolean> CHARGED = ScopedValue.newInstance();
+  /** Twice what can be indexed as a term. */
+  private static final int MAX_SHIFTED_CHARS = 64 << 10;
 
-  private Rescans() {}
+  private static final int CHARS_SHIFTED_PER_STEP = 256;
+
+  /** Every replica repeats a document's steps while other puts wait: 5 s and 3 s a MB at worst. */
+  private static final long STEPS_PER_DOCUMENT = 500_000_000;
+
+  private static final long STEPS_PER_BYTE = 300;
+
+  private static final ScopedValue<Rescans> CHARGED = ScopedValue.newInstance();
+
+  private long stepsLeft;
+
+  private Rescans(long steps) {
+    stepsLeft = steps;
+  }
 
   /** Runs work on text that may still be refused. */
   public static <T> T charged(Supplier<T> work) {
-    return ScopedValue.where(CHARGED, true).call(work::get);
+    return ScopedValue.where(CHARGED, new Rescans(Long.MAX_VALUE)).call(work::get);
   }
 
-  /** The same for work with no result. */
-  public static void runCharged(Runnable work) {
-    ScopedValue.where(CHARGED, true).run(work);
+  /** The same for a document of this size, all of whose values and fields share one limit. */
+  public static void runCharged(long bytes, Runnable work) {
+    ScopedValue.where(CHARGED, new Rescans(STEPS_PER_DOCUMENT + STEPS_PER_BYTE * bytes)).run(work);
+  }
+
+  static void report(long steps) {
+    if (CHARGED.isBound()) {
+      Rescans own = CHARGED.get();
+      own.stepsLeft -= steps;
+      if (own.stepsLeft < 0) {
+        throw new InvalidValueException(
+            "the analyzers need too many steps for one document: simplify their patterns and filters, or split it");
+      }
+    }
+  }
+
+  /** The same filter, where it moves the rest of a term for each letter that it drops or adds. */
+  static Part<TokenStream> shifting(Part<TokenStream> filter) {
+    return new Part<>(
+        filter.kind(),
+        (in, budget) -> filter.wrap().apply(new LongTerms(in, term -> shift(term, budget)), budget));
+  }
+
+  private static void shift(CharSequence term, WorkBudget budget) {
+    if (term.length() > MAX_SHIFTED_CHARS) {
+      throw new InvalidValueException(
+          "its analyzer can stem or normalize a term of at most %d characters: shorten the value, or use a tokenizer that splits it"
+              .formatted(MAX_SHIFTED_CHARS));
+    }
+    budget.report((long) term.length() * term.length() / CHARS_SHIFTED_PER_STEP);
   }
 
   /** The input for {@code html_strip}. */
@@ -63,7 +105,18 @@ public final class Rescans {
   /** A filter that runs this normalizer. */
   static Part<TokenStream> normalizing(Normalizer2 normalizer, UnaryOperator<TokenStream> filter) {
     return new Part<>(
-        Part.Kind.CHARS, (in, budget) -> filter.apply(new MarkRuns(in, normalizer, budget)));
+        Part.Kind.CHARS, (in, budget) -> filter.apply(new LongTerms(in, term -> sortMarks(term, normalizer, budget))));
+  }
+
+  /** ICU sorts each run of combining marks by insertion. */
+  private static void sortMarks(CharSequence term, Normalizer2 normalizer, WorkBudget budget) {
+    int run = 0;
+    for (int i = 0; i < term.length(); ) {
+      int each = Character.codePointAt(term, i);
+      run = normalizer.hasBoundaryBefore(each) ? 0 : run + 1;
+      budget.spend(run);
+      i += Character.charCount(each);
+    }
   }
 
   /** From each processing instruction and server-side include, the scanner looks for its end. */
@@ -112,18 +165,16 @@ public final class Rescans {
     }
   }
 
-  /** ICU sorts each run of combining marks by insertion. */
-  private static final class MarkRuns extends TokenFilter {
+  /** Has each long term of new text paid for. */
+  private static final class LongTerms extends TokenFilter {
     private static final int FREE_CHARS = 255;
 
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
-    private final Normalizer2 normalizer;
-    private final WorkBudget budget;
+    private final Consumer<CharSequence> charge;
 
-    MarkRuns(TokenStream input, Normalizer2 normalizer, WorkBudget budget) {
+    LongTerms(TokenStream input, Consumer<CharSequence> charge) {
       super(input);
-      this.normalizer = normalizer;
-      this.budget = budget;
+      this.charge = charge;
     }
 
     @Override
@@ -132,13 +183,7 @@ public final class Rescans {
         return false;
       }
       if (term.length() > FREE_CHARS && CHARGED.isBound()) {
-        int run = 0;
-        for (int i = 0; i < term.length(); ) {
-          int each = Character.codePointAt(term, i);
-          run = normalizer.hasBoundaryBefore(each) ? 0 : run + 1;
-          budget.spend(run);
-          i += Character.charCount(each);
-        }
+        charge.accept(term);
       }
       return true;
     }

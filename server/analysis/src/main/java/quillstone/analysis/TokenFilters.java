@@ -38,7 +38,8 @@ final class TokenFilters {
     return switch (type) {
       case "lowercase" -> {
         String language = settings.choice("language", "", "greek", "irish", "turkish");
-        yield ofLucene(Kind.CASE, language + "Lowercase");
+        Part<TokenStream> lower = ofLucene(Kind.CASE, language + "Lowercase");
+        yield language.equals("turkish") ? Rescans.shifting(lower) : lower;
       }
       case "uppercase" -> ofLucene(Kind.CASE, type);
       case "decimal_digit",
@@ -53,7 +54,7 @@ final class TokenFilters {
           "scandinavian_normalization",
           "serbian_normalization",
           "sorani_normalization" ->
-          ofLucene(Kind.CHARS, type.replace("_", ""));
+          Rescans.shifting(ofLucene(Kind.CHARS, type.replace("_", "")));
       case "icu_normalizer" -> {
         String form = settings.choice("name", "nfkc_cf", "nfkc", "nfc");
         Normalizer2 normalizer =
@@ -110,8 +111,8 @@ final class TokenFilters {
         int max = settings.number("max", Integer.MAX_VALUE, min, Integer.MAX_VALUE);
         yield Part.of(Kind.LINEAR, in -> new LengthFilter(in, min, max));
       }
-      case "stemmer" -> Languages.stemmer(settings, language(settings, "porter"));
-      case "snowball" -> Languages.snowball(settings, language(settings, "english"));
+      case "stemmer" -> Rescans.shifting(Languages.stemmer(settings, language(settings, "porter")));
+      case "snowball" -> Rescans.shifting(Languages.snowball(settings, language(settings, "english")));
       case "keyword_marker" -> {
         var words =
             new CharArraySet(

@@ -41,10 +41,20 @@ final class WorkBudget {
       throw new InvalidValueException(
           "its analyzer needs too many steps for this text: simplify its patterns and filters, or shorten the text");
     }
+    report(more);
+  }
+
+  long spent() {
+    return steps;
+  }
+
+  /** Tells the request of work. By itself that never refuses a stored value. */
+  void report(long more) {
     unreported += more;
     if (unreported >= STEPS_PER_REPORT) {
       long done = unreported;
       unreported = 0;
+      Rescans.report(done);
       AnalysisDeadline.report(done);
     }
   }

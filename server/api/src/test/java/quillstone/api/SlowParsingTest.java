@@ -110,6 +110,34 @@ class SlowParsingTest {
     }
   }
 
+  @Test
+  void whatIsSlowToAnalyzeGoesToTheWorkersHoweverShortItIs() throws IOException {
+    String definition =
+        "{'type':'custom','tokenizer':{'type':'letter'},'filter':{'type':'icu_transform','id':'Any-Latin'}}";
+    var field =
+        Mapping.Field.of("body", Mapping.Type.TEXT)
+            .withAnalyzer(new AnalyzerSpec("a", definition.replace('\'', '"')));
+    try (Served served = serve(new Mapping(List.of(field), 1, 1))) {
+      assertThat(served.client.call("GET /month-0/_search?q=body:writ&timeout=9s").status())
+          .isEqualTo(200);
+      assertThat(startingThreads).isNotEmpty().doesNotContain(served.loopThreadId());
+
+      served.collection.nanos =
+          () -> {
+            startingThreads.add(Thread.currentThread().threadId());
+            return 0;
+          };
+      for (var write :
+          Map.of("POST /month-0/_bulk", "{'index':{}}\n").entrySet()) {
+        startingThreads.clear();
+        var reply = served.client.call(write.getKey(), write.getValue() + "{'body':'writ'}\n");
+
+        assertThat(reply.status()).isBetween(200, 201);
+        assertThat(startingThreads).isNotEmpty().doesNotContain(served.loopThreadId());
+      }
+    }
+  }
+
   private Served serve(Mapping mapping) throws IOException {
     var entries =
         IntStream.range(0, 5)

@@ -1,5 +1,8 @@
 package quillstone.node;
 
+import java.util.WeakHashMap;
+import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -13,7 +16,7 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 
 /**
- * Builds long analyzers as soon as a coordinator hears of them, which takes longer than a first
+ * Builds long analyzers, and loads the rules of transforms, as soon as a coordinator hears of them, which takes longer than a first
  * search could wait. Owned by the loop that watches the cluster's state.
  */
 final class AnalyzerBuilder {
@@ -28,6 +31,9 @@ final class AnalyzerBuilder {
           Thread.ofPlatform().name("analyzer-builder").daemon().factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
 
+  /** Used only by the thread. */
+  private final Set<AnalyzerSpec> prepared = Collections.newSetFromMap(new WeakHashMap<>());
+
   private @Nullable CollectionCatalog seen;
 
   @SuppressWarnings("ReferenceEquality")
@@ -39,14 +45,16 @@ final class AnalyzerBuilder {
           () ->
               catalog.entries().stream()
                   .filter(CollectionEntry::isListed)
-                  .flatMap(entry -> Analyzers.slowToBuild(entry.spec().mapping()).stream())
-                  .forEach(AnalyzerBuilder::build));
+                  .flatMap(entry -> Analyzers.specsOf(entry.spec().mapping()))
+                  .forEach(this::prepare));
     }
   }
 
-  private static void build(AnalyzerSpec spec) {
+  private void prepare(AnalyzerSpec spec) {
     try {
-      var _ = spec.analyzer();
+      if (prepared.add(spec) || spec.isSlowToBuild()) {
+        spec.prepare();
+      }
     } catch (InvalidValueException _) {
       // The requests that need it will say so.
     }

@@ -52,7 +52,11 @@ public final class BulkApi {
 
   private CompletableFuture<Response> bulk(Request request) {
     WriteOptions.checkUrl(request.parameters());
-    List<Item> items = parse(request, indices.known());
+    return TimedAnalysis.then(
+        request, () -> parse(request, indices.known()), items -> createAndRun(request, items));
+  }
+
+  private CompletableFuture<Response> createAndRun(Request request, List<Item> items) {
     if (items.stream()
         .anyMatch(item -> item instanceof Invalid bad && IndexNames.mayBeOutdated(bad.error()))) {
       Stream<String> wanted =

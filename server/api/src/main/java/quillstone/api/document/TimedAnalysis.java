@@ -1,5 +1,7 @@
 package quillstone.api.document;
 
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quillstone.analysis.AnalysisDeadline;
@@ -29,6 +31,15 @@ final class TimedAnalysis {
 
   static <T> T ofBulk(Request request, Supplier<T> work) {
     return run(request.sender(), () -> Timeouts.nanosToParseBulk(request), work);
+  }
+
+  /** Goes on with the work's result. A socket's thread leaves what proves slow to a worker. */
+  static <T, R> CompletableFuture<R> then(
+      Request request, Supplier<T> work, Function<T, CompletableFuture<R>> next) {
+    T result = request.isOnLoop() ? AnalysisDeadline.ifQuick(work) : work.get();
+    return result == null
+        ? CompletableFuture.supplyAsync(work, request.workers()).thenCompose(next)
+        : next.apply(result);
   }
 
   private void check() {

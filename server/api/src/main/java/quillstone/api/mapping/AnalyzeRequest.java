@@ -78,7 +78,7 @@ public final class AnalyzeRequest {
     var _ = body.choice("explain", "false");
     try (Analyzer analyzer = AnalyzerSpec.build(definition())) {
       body.finish();
-      Rescans.runCharged(() -> texts.forEach(text -> add(analyzer, text)));
+      Rescans.runCharged(MAX_CHARS, () -> texts.forEach(text -> add(analyzer, text)));
     } catch (InvalidValueException e) {
       throw ApiException.badRequest("cannot analyze: " + e.getMessage());
     }

@@ -1,5 +1,6 @@
 package quillstone.model.schema;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -132,14 +133,17 @@ public final class Analyzers {
 
   /** The mapping's long analyzers that have yet to be built. */
   public static List<AnalyzerSpec> slowToBuild(Mapping mapping) {
-    if (mapping.analysisSettings().isEmpty()) {
-      return List.of();
-    }
+    return mapping.analysisSettings().isEmpty()
+        ? List.of()
+        : specsOf(mapping).filter(AnalyzerSpec::isSlowToBuild).toList();
+  }
+
+  /** The analyzers and normalizers that its fields name. */
+  public static Stream<AnalyzerSpec> specsOf(Mapping mapping) {
     return mapping.fields().stream()
         .flatMap(
             field -> Stream.of(field.analyzer(), field.searchAnalyzer(), field.quoteAnalyzer()))
-        .filter(spec -> spec != null && spec.isSlowToBuild())
-        .toList();
+        .filter(Objects::nonNull);
   }
 
   /** A keyword's value as it is indexed, or the term that a query for this exact text means. */

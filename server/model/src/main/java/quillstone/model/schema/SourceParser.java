@@ -84,7 +84,8 @@ public final class SourceParser {
 
   /** Throws {@link InvalidValueException} unless a new write may have the source. */
   public void validate(byte[] source) {
-    validate(source, Math.min(Runtime.getRuntime().maxMemory(), DocumentRoom.AMPLE_HEAP_BYTES));
+    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), DocumentRoom.AMPLE_HEAP_BYTES);
+    Rescans.runCharged(source.length, () -> validate(source, heapBytes));
   }
 
   /** Throws it unless nodes with so much heap can store and index the source. */
@@ -98,7 +99,7 @@ public final class SourceParser {
         throw new InvalidValueException("the document is not valid UTF-8");
       }
     }
-    Rescans.runCharged(() -> DocumentRoom.require(this, source, heapBytes));
+    DocumentRoom.require(this, source, heapBytes);
   }
 
   /** Gives the sink every value of every mapped field. */
