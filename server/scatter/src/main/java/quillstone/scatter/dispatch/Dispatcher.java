@@ -323,7 +323,7 @@ public final class Dispatcher {
       return false;
     }
     long mostJoined = ShardQueue.LONG_JOB_NANOS / Math.max(1, peer.costNanos(1));
-    Outbox.Load load = peer.outbox.take(mostJoined, sendingNanos);
+    Outbox.Load load = peer.outbox.take(mostJoined, !peer.local, sendingNanos);
     asked.count(load.attempts());
     long[] awaited = peer.calls.awaitedIds();
     var call = new Call(nextId++, awakeNanos, load.attempts());

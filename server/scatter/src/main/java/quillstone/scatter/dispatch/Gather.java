@@ -278,6 +278,11 @@ public final class Gather {
     return count;
   }
 
+  /** Whether some peer has declined any of these shards. */
+  boolean wasDeclined(ShardSet shards) {
+    return failures.stream().anyMatch(it -> it.declined && it.shards.intersects(shards));
+  }
+
   /** How long until the peer may be asked for these shards again, after declining any. */
   long refusalNanos(Peer peer, ShardSet shards, long nowNanos) {
     long gapNanos = RETRY_NANOS;

@@ -29,6 +29,12 @@ final class Outbox {
               ? Long.compare(a.gather.number(), b.gather.number())
               : Boolean.compare(b.isRepeat(), a.isRepeat());
 
+  /** Each item has a copy of its task, and its node decodes each. So a longer one is not cut up. */
+  private static final int LONG_TASK_BYTES = 64 << 10;
+
+  /** A message ends with the item that brings its tasks to this size. The rest waits for a tick. */
+  private static final int FULL_BYTES = 4 << 20;
+
   private final List<Attempt> attempts = new ArrayList<>();
   private int shardCount;
 
@@ -55,15 +61,22 @@ final class Outbox {
     attempts.add(attempt);
   }
 
-  /** An item runs on one thread, so only those with few enough shards are joined. */
-  Load take(long mostJoined, long nowNanos) {
+  /**
+   * An item runs on one thread, so only those with few enough shards are joined.
+   *
+   * @param encoded whether the message will leave this process
+   */
+  Load take(long mostJoined, boolean encoded, long nowNanos) {
     attempts.removeIf(attempt -> attempt.gather.isOver());
     shardCount = 0;
     if (attempts.isEmpty()) {
       return Load.NONE;
     }
-    List<Attempt> left = joined(mostJoined);
+    List<Attempt> left = joined(mostJoined, encoded);
     attempts.clear();
+    if (encoded) {
+      keepExcess(left);
+    }
     ShardSet usual = left.getLast().asked;
     var batches = new ArrayList<Batch>(1);
     var ordered = new ArrayList<Attempt>(left.size());
@@ -88,7 +101,21 @@ final class Outbox {
     return new Load(usual, batches, ordered);
   }
 
-  private List<Attempt> joined(long mostShards) {
+  /** Moves what does not fit the message back into the outbox. */
+  private void keepExcess(List<Attempt> taken) {
+    long bytes = 0;
+    int fitting = 0;
+    while (fitting < taken.size() && bytes < FULL_BYTES) {
+      bytes += taken.get(fitting++).gather.task().encodedBytes();
+    }
+    if (fitting < taken.size()) {
+      List<Attempt> excess = taken.subList(fitting, taken.size());
+      excess.forEach(this::add);
+      excess.clear();
+    }
+  }
+
+  private List<Attempt> joined(long mostShards, boolean encoded) {
     attempts.sort(ORDER);
     var joined = new ArrayList<Attempt>(attempts.size());
     Attempt last = null;
@@ -96,7 +123,8 @@ final class Outbox {
       if (last != null
           && last.gather.equals(attempt.gather)
           && last.reason == attempt.reason
-          && last.asked.size() + attempt.asked.size() <= mostShards) {
+          && (last.asked.size() + attempt.asked.size() <= mostShards
+              || (encoded && attempt.gather.task().encodedBytes() > LONG_TASK_BYTES))) {
         last.ask(last.asked.union(attempt.asked));
       } else {
         joined.add(attempt);

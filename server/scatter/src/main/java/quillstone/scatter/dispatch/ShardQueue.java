@@ -287,7 +287,7 @@ final class ShardQueue {
     }
   }
 
-  /** A task that is too long for one thread is cut up among the peers. */
+  /** A task that is too long for one thread is cut up among the peers. What a peer had no room for is not, since more pieces would take more room. */
   private void moveWanted(List<Attempt> from, List<Attempt> to, long shardNanos) {
     for (Attempt attempt : from) {
       if (attempt.isRepeat()) {
@@ -296,7 +296,9 @@ final class ShardQueue {
       if (attempt.gather.isOver() || attempt.asked.isEmpty()) {
         continue;
       }
-      if (attempt.hasWaited || shardNanos * attempt.asked.size() < LONG_JOB_NANOS) {
+      if (attempt.hasWaited
+          || shardNanos * attempt.asked.size() < LONG_JOB_NANOS
+          || (attempt.isRepeat() && attempt.gather.wasDeclined(attempt.asked))) {
         to.add(attempt);
       } else {
         Attempt last = null;

@@ -75,12 +75,23 @@ public final class EncodedTask {
     return task().toString();
   }
 
-  private static void write(WireWriter out, EncodedTask encoded) {
-    Encoding encoding = encoded.encoding;
-    if (encoding == null) {
-      encoding = encode(encoded.task());
-      encoded.encoding = encoding;
+  /** What each item of a message takes for it, at most. */
+  public int encodedBytes() {
+    Encoding own = encoding();
+    return (own.frame == null ? 0 : own.frame.encodedBytes()) + own.rest.length;
+  }
+
+  private Encoding encoding() {
+    Encoding known = encoding;
+    if (known == null) {
+      known = encode(task());
+      encoding = known;
     }
+    return known;
+  }
+
+  private static void write(WireWriter out, EncodedTask encoded) {
+    Encoding encoding = encoded.encoding();
     out.shared(RankFrame.CODEC, encoding.frame);
     out.bytes(encoding.rest);
   }
