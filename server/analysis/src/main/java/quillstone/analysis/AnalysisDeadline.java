@@ -1,7 +1,7 @@
 package quillstone.analysis;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops the analysis that a thread does for a request, once nobody needs it. A replica's has none,

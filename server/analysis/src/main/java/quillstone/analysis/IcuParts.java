@@ -1,19 +1,15 @@
 package quillstone.analysis;
 
-import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Replaceable;
 import com.ibm.icu.text.ReplaceableString;
 import com.ibm.icu.text.Transliterator;
-import java.io.IOException;
 import java.io.Reader;
-import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
-import org.apache.lucene.analysis.icu.ICUTransformFilter;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 
 /** The filters that take their rules from ICU. */
 final class IcuParts {
@@ -58,8 +54,11 @@ final class IcuParts {
   static void loadRules(PartSettings settings) {
     // One at a time, since a chain of them may multiply a text.
     for (Transliterator each :
-        Transliterator.getInstance(settings.text("id", "Null"), directionOf(settings)).getElements()) {
-      for (int script = 0; script <= UCharacter.getIntPropertyMaxValue(UProperty.SCRIPT); script++) {
+        Transliterator.getInstance(settings.text("id", "Null"), directionOf(settings))
+            .getElements()) {
+      for (int script = 0;
+          script <= UCharacter.getIntPropertyMaxValue(UProperty.SCRIPT);
+          script++) {
         var _ = each.transliterate(UScript.getSampleString(script));
       }
     }

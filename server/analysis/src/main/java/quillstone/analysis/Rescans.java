@@ -1,9 +1,9 @@
 package quillstone.analysis;
 
-import java.util.function.Consumer;
 import com.ibm.icu.text.Normalizer2;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.CharFilter;
@@ -60,7 +60,8 @@ public final class Rescans {
   static Part<TokenStream> shifting(Part<TokenStream> filter) {
     return new Part<>(
         filter.kind(),
-        (in, budget) -> filter.wrap().apply(new LongTerms(in, term -> shift(term, budget)), budget));
+        (in, budget) ->
+            filter.wrap().apply(new LongTerms(in, term -> shift(term, budget)), budget));
   }
 
   private static void shift(CharSequence term, WorkBudget budget) {
@@ -105,7 +106,9 @@ public final class Rescans {
   /** A filter that runs this normalizer. */
   static Part<TokenStream> normalizing(Normalizer2 normalizer, UnaryOperator<TokenStream> filter) {
     return new Part<>(
-        Part.Kind.CHARS, (in, budget) -> filter.apply(new LongTerms(in, term -> sortMarks(term, normalizer, budget))));
+        Part.Kind.CHARS,
+        (in, budget) ->
+            filter.apply(new LongTerms(in, term -> sortMarks(term, normalizer, budget))));
   }
 
   /** ICU sorts each run of combining marks by insertion. */

@@ -112,7 +112,8 @@ final class TokenFilters {
         yield Part.of(Kind.LINEAR, in -> new LengthFilter(in, min, max));
       }
       case "stemmer" -> Rescans.shifting(Languages.stemmer(settings, language(settings, "porter")));
-      case "snowball" -> Rescans.shifting(Languages.snowball(settings, language(settings, "english")));
+      case "snowball" ->
+          Rescans.shifting(Languages.snowball(settings, language(settings, "english")));
       case "keyword_marker" -> {
         var words =
             new CharArraySet(

@@ -43,7 +43,10 @@ final class WordDelimiters {
         stacking == 0 ? Part.Kind.LINEAR : Part.Kind.STACKING,
         in ->
             graph
-                ? new LongTermParts(in, terms -> new WordDelimiterGraphFilter(terms, adjustsOffsets, types, flags, whole))
+                ? new LongTermParts(
+                    in,
+                    terms ->
+                        new WordDelimiterGraphFilter(terms, adjustsOffsets, types, flags, whole))
                 : new WordDelimiterFilter(in, types, flags, whole));
   }
 

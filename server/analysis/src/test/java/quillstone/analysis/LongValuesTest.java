@@ -30,7 +30,10 @@ class LongValuesTest {
       int flags = random.nextInt(1024);
       boolean repeats = random.nextBoolean();
       String text =
-          random.ints(30, 0, 9).mapToObj(it -> "abS1-.'s ".substring(it, it + 1)).collect(joining());
+          random
+              .ints(30, 0, 9)
+              .mapToObj(it -> "abS1-.'s ".substring(it, it + 1))
+              .collect(joining());
       UnaryOperator<TokenStream> lucene = in -> new WordDelimiterGraphFilter(in, flags, null);
       try (Analyzer plain = splitting(repeats, lucene);
           Analyzer ours = splitting(repeats, in -> new LongTermParts(in, lucene))) {
@@ -64,7 +67,8 @@ class LongValuesTest {
     Analyzer analyzer = analyzer("whitespace", TRANSFORM);
     var checks = new ArrayList<String>();
     String repeated = "法院 ".repeat(300);
-    String different = IntStream.range(0, 300).mapToObj(i -> (char) ('法' + i) + "院").collect(joining(" "));
+    String different =
+        IntStream.range(0, 300).mapToObj(i -> (char) ('法' + i) + "院").collect(joining(" "));
 
     for (String text : List.of(repeated, different)) {
       var _ = AnalysisDeadline.within(() -> checks.add(text), () -> statesOf(analyzer, text));

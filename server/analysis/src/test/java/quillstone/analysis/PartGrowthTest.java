@@ -1,7 +1,5 @@
 package quillstone.analysis;
 
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import org.apache.lucene.index.IndexWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +18,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.index.IndexWriter;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -109,7 +109,8 @@ class PartGrowthTest {
 
   @Test
   void filtersOfOneLongTerm() {
-    assertLinear(TokenFilters.class, "{'type':'custom','tokenizer':{'type':'keyword'},'filter':%s}", 100);
+    assertLinear(
+        TokenFilters.class, "{'type':'custom','tokenizer':{'type':'keyword'},'filter':%s}", 100);
   }
 
   @Test
@@ -117,13 +118,16 @@ class PartGrowthTest {
     String stacked =
         "{'type':'custom','tokenizer':{'type':'standard'},'filter':[{'type':'keyword_repeat'},%s]}";
     assertLinear(
-        definitions(TokenFilters.class, stacked).stream().filter(it -> !it.contains("stemmer")).toList(),
+        definitions(TokenFilters.class, stacked).stream()
+            .filter(it -> !it.contains("stemmer"))
+            .toList(),
         List.of("a b ", "a-B1 ", "法院判决"));
   }
 
   @Test
   void filtersOfCharacters() {
-    assertLinear(CharFilters.class, "{'type':'custom','tokenizer':{'type':'letter'},'char_filter':%s}", 5);
+    assertLinear(
+        CharFilters.class, "{'type':'custom','tokenizer':{'type':'letter'},'char_filter':%s}", 5);
   }
 
   @Test
@@ -185,7 +189,9 @@ class PartGrowthTest {
   }
 
   private static Stream<String> stemmers() {
-    return Stream.concat(namesIn(Languages.class).stream(), Stream.of("lovins", "nepali", "serbian", "tamil", "yiddish"))
+    return Stream.concat(
+            namesIn(Languages.class).stream(),
+            Stream.of("lovins", "nepali", "serbian", "tamil", "yiddish"))
         .flatMap(name -> Stream.of(name, "light_" + name, "minimal_" + name));
   }
 

@@ -68,7 +68,12 @@ public final class StepCounter extends ClassLoader {
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     if (name.startsWith(StepCounter.class.getName())
-        || Stream.of("quillstone.", "org.apache.lucene.", "org.tartarus.", "com.ibm.", "com.google.re2j.")
+        || Stream.of(
+                "quillstone.",
+                "org.apache.lucene.",
+                "org.tartarus.",
+                "com.ibm.",
+                "com.google.re2j.")
             .noneMatch(name::startsWith)) {
       return super.loadClass(name, resolve);
     }

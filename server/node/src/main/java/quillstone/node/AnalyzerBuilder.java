@@ -1,8 +1,8 @@
 package quillstone.node;
 
-import java.util.WeakHashMap;
 import java.util.Collections;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -16,8 +16,9 @@ import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 
 /**
- * Builds long analyzers, and loads the rules of transforms, as soon as a coordinator hears of them, which takes longer than a first
- * search could wait. Owned by the loop that watches the cluster's state.
+ * Builds long analyzers, and loads the rules of transforms, as soon as a coordinator hears of them,
+ * which takes longer than a first search could wait. Owned by the loop that watches the cluster's
+ * state.
  */
 final class AnalyzerBuilder {
   /** Only the latest catalog waits. */

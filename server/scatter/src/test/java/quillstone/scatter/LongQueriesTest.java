@@ -1,19 +1,19 @@
 package quillstone.scatter;
 
-import quillstone.scatter.message.ShardRequest;
-import quillstone.model.wire.Codec;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
+import quillstone.model.wire.Codec;
+import quillstone.scatter.message.ShardRequest;
 import quillstone.testkit.world.Delay;
 
 class LongQueriesTest {
@@ -37,7 +37,8 @@ class LongQueriesTest {
         .fabric()
         .watch(
             sent -> {
-              if (sent.message() instanceof ShardRequest request && !sent.from().equals(sent.to())) {
+              if (sent.message() instanceof ShardRequest request
+                  && !sent.from().equals(sent.to())) {
                 sizes.add(Codec.of(ShardRequest.class).encode(request).length);
               }
             });

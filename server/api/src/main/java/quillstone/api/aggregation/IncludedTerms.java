@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
@@ -48,6 +49,13 @@ final class IncludedTerms {
           options.describe(key)
               + " takes an array of values, or for a keyword a regular expression");
     }
+    return AggregationRoom.current()
+            .keysOf(node, field.type(), () -> keysOf(scope, options, key, field))
+        ::contains;
+  }
+
+  private static Set<BytesRef> keysOf(
+      AggregationScope scope, Options options, String key, Mapping.Field field) {
     var keys = new HashSet<BytesRef>();
     KeyFormat dates = field.type().isDate() ? KeyFormat.parse(scope, options, field) : null;
     try {
@@ -57,7 +65,7 @@ final class IncludedTerms {
     } catch (InvalidValueException e) {
       throw ApiException.badRequest(options.describe(key) + ": " + e.getMessage());
     }
-    return keys::contains;
+    return keys;
   }
 
   private static Value valueOf(String text, Mapping.Field field, @Nullable KeyFormat dates) {

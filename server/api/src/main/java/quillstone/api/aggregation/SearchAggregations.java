@@ -46,7 +46,11 @@ public final class SearchAggregations {
             /* repeats= */ false,
             List.of(),
             List.of());
-    return new SearchAggregations(Siblings.parse(scope, all), scope.shared());
+    return AggregationRoom.shared(
+        () -> {
+          AggregationRoom.current().watch(scope.shared().facets);
+          return new SearchAggregations(Siblings.parse(scope, all), scope.shared());
+        });
   }
 
   /** What the shards must count. */

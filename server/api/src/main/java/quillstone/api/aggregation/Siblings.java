@@ -37,6 +37,7 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys, @Nullable Bu
 
   /** The same, where one may be a {@code bucket_sort}. */
   static Siblings parseSortable(AggregationScope scope, @Nullable JsonNode node) {
+    AggregationRoom.current().chargeNewFacets();
     if (node == null) {
       return NONE;
     }
@@ -47,8 +48,10 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys, @Nullable Bu
       Options wrapper = all.object(name);
       if (!all.requiredNode(name).has("bucket_sort")) {
         byName.put(name, parse(scope, name, wrapper));
+        AggregationRoom.current().chargeNewFacets();
       } else if (sorting == null) {
         sorting = wrapper.object("bucket_sort");
+        AggregationRoom.current().chargeOptions("bucket_sort", all.requiredNode(name));
         wrapper.finish();
       } else {
         throw ApiException.badRequest("an aggregation may have only one [bucket_sort]");
@@ -66,6 +69,10 @@ record Siblings(Map<String, Aggregation> byName, boolean typedKeys, @Nullable Bu
   private static Aggregation parse(AggregationScope scope, String name, Options wrapper) {
     JsonNode inner = nodeIn(wrapper);
     String type = wrapper.onlyOtherKey("aggregation type");
+    JsonNode given = wrapper.node(type);
+    if (given != null) {
+      AggregationRoom.current().chargeOptions(type, given);
+    }
     if (type.equals("filter")) {
       return FilterAggregation.of(
           scope, scope.queries().parseUnscored(type, wrapper.requiredNode(type)), inner);

@@ -1,7 +1,7 @@
 package quillstone.api.document;
 
-import java.util.function.Function;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quillstone.analysis.AnalysisDeadline;

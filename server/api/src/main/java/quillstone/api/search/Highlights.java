@@ -13,12 +13,17 @@ import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
+import quillstone.model.search.SearchWeight;
 
 /** Reads a search's {@code highlight}. */
 record Highlights(Mapping mapping, QueryParser queries) {
   private static final int MAX_MATCHED_FIELDS = 16;
   private static final int MAX_FRAGMENTS = 100;
   private static final int MAX_TAG_CHARS = 200;
+
+  /** Each field is sent with its own copy of its {@code highlight_query}. */
+  private static final long MAX_QUERY_BYTES = 16 << 20;
+
   private static final Highlight DEFAULTS = new Highlight("", 100, 5, "<em>", "</em>", false);
 
   List<Highlight> parse(Options options) {
@@ -29,6 +34,7 @@ record Highlights(Mapping mapping, QueryParser queries) {
     Highlight shared = settings(options, DEFAULTS);
     var expansion = new FieldExpansion(mapping.asIfAllIndexed());
     var byField = new LinkedHashMap<String, Highlight>();
+    long queryBytes = 0;
     for (JsonNode group : groups) {
       Options patterns = Options.of("fields", group);
       for (String pattern : patterns.otherKeys()) {
@@ -38,6 +44,14 @@ record Highlights(Mapping mapping, QueryParser queries) {
         Map<String, Mapping.Field> fitting = expansion.named(pattern);
         if (fitting.isEmpty()) {
           UnmappedFields.requireIgnored(mapping, pattern);
+        }
+        if (own.query() != null && !fitting.isEmpty()) {
+          queryBytes += fitting.size() * SearchWeight.of(own.query());
+          if (queryBytes > MAX_QUERY_BYTES) {
+            throw ApiException.badRequest(
+                "[highlight_query] may come to %d MiB, counted once for each field: name fewer fields"
+                    .formatted(MAX_QUERY_BYTES >> 20));
+          }
         }
         fitting.forEach(
             (name, field) -> {

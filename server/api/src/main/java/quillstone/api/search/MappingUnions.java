@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,8 +62,11 @@ public final class MappingUnions {
             other.distinctTerms());
   }
 
-  /** The fields of all the indices, under each of their rules. The first has every field. */
-  public static List<Mapping> of(List<Index> indices) {
+  /**
+   * The fields of all the indices, under each of their rules. The first has every field. Each is
+   * built only when it is taken, since all together may not fit the heap.
+   */
+  public static Iterator<Mapping> of(List<Index> indices) {
     var fields = new LinkedHashMap<String, Mapping.Field>();
     var disabled = new LinkedHashSet<String>();
     var aliases = new LinkedHashMap<String, String>();
@@ -99,6 +103,6 @@ public final class MappingUnions {
     }
     return leniencies.stream()
         .map(each -> each.over(fields, List.copyOf(disabled), aliases))
-        .toList();
+        .iterator();
   }
 }

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quillstone.analysis.AnalysisDeadline;
 import quillstone.analysis.Rescans;
+import quillstone.api.aggregation.AggregationRoom;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.IndexSelection;
@@ -90,23 +91,32 @@ record NamedSearches(
           var lookups = new LikenessLookups(named -> names.toSearch(named, request.caller()));
           Supplier<SearchPlan> parse =
               () -> {
-                SearchPlan plan =
-                    InnerHitSearches.addTo(
+                Supplier<SearchPlan> forEachIndex =
+                    () ->
                         SearchPlan.of(
                             lookups.watching(held.charging(chosen)),
                             request.caller(),
                             indices.gate(),
                             lookups::sourceFor,
-                            read),
+                            read);
+                SearchPlan plan =
+                    InnerHitSearches.addTo(
+                        chosen.size() > 1
+                            ? AggregationRoom.shared(forEachIndex)
+                            : forEachIndex.get(),
                         request.clock()::nanos);
                 plan = TopHitSearches.addTo(plan, request.clock()::nanos);
                 boolean openEnded = !chosen.isEmpty() && selection.isOpenEnded(names);
                 return ScrollRun.addTo(
                     openEnded ? confirmingNames(plan, request) : plan, lists, room, request);
               };
+          SearchPlan first = request.isOnLoop() ? AnalysisDeadline.ifQuick(parse) : parse.get();
+          if (first == null) {
+            return onWorker.get();
+          }
           return held.during(
               () ->
-                  parseAndRun(turns, parse, lookups, others, noting)
+                  runFirst(turns, first, parse, lookups, others, noting)
                       .thenApply(
                           result -> {
                             if (!indices.known().equals(names)) {
@@ -143,13 +153,13 @@ record NamedSearches(
     return new SearchPlan(plan.indices(), plan.request(), searches);
   }
 
-  private CompletableFuture<Result> parseAndRun(
+  private CompletableFuture<Result> runFirst(
       ParsingTurns turns,
+      SearchPlan first,
       Supplier<SearchPlan> parse,
       LikenessLookups lookups,
       CompletableFuture<Void> others,
       BiFunction<SearchPlan, Answer.Found, Result> present) {
-    SearchPlan first = parse.get();
     return lookups.percolations().isEmpty()
         ? runParsed(turns, first, parse, lookups, others, present)
         : new PercolationRounds(turns, lookups, first.request().policy(), room)

@@ -3,6 +3,7 @@ package quillstone.api.search;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -129,11 +130,16 @@ record SearchParser(
       aggregations = scroll.isOpening() ? aggregations : SearchAggregations.NONE;
     }
     var topHits = new ArrayList<InnerHits>(0);
+    // Within filters, the same options stand once for each.
+    var readTopHits = new IdentityHashMap<JsonNode, InnerHits>(0);
     for (JsonNode options : aggregations.topHits()) {
       if (scroll != null) {
         throw ApiException.badRequest("[top_hits] cannot go with [scroll]");
       }
-      topHits.add(InnerHits.parse(mapping, parser, "", Options.of("top_hits", options), 1));
+      topHits.add(
+          readTopHits.computeIfAbsent(
+              options,
+              _ -> InnerHits.parse(mapping, parser, "", Options.of("top_hits", options), 1)));
     }
     SourceChoice source = source(url, body);
     HitFields fields = HitFields.parse(mapping, body, source);

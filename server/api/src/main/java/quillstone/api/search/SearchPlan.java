@@ -3,6 +3,7 @@ package quillstone.api.search;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -72,25 +73,26 @@ record SearchPlan(
     }
     // A field that one of them maps matches nothing in the others. Any other must pass the rule of
     // each, so that a lenient index never hides a mistyped name from a strict one.
-    List<Mapping> unions = MappingUnions.of(indices);
+    Iterator<Mapping> unions = MappingUnions.of(indices);
     long clockMillis = System.currentTimeMillis();
-    List<SearchRequest> checked =
-        unions.stream()
-            .map(
-                union ->
-                    parse.apply(
-                        new SearchParser(
-                            () -> List.of(""),
-                            union,
-                            union,
-                            "",
-                            /* secret= */ false,
-                            regexps,
-                            LikenessSource.NOTHING,
-                            clockMillis)))
-            .toList();
-    Mapping all = unions.getFirst();
-    SearchRequest whole = checked.getFirst();
+    Function<Mapping, SearchRequest> check =
+        union ->
+            parse.apply(
+                new SearchParser(
+                    () -> List.of(""),
+                    union,
+                    union,
+                    "",
+                    /* secret= */ false,
+                    regexps,
+                    LikenessSource.NOTHING,
+                    clockMillis));
+    Mapping all = unions.next();
+    SearchRequest whole = check.apply(all);
+    unions.forEachRemaining(
+        union -> {
+          var _ = check.apply(union);
+        });
     if (whole.search().after() != null
         && whole.scroll() == null
         && whole.search().sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE))) {

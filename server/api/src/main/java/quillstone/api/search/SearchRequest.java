@@ -2,13 +2,17 @@ package quillstone.api.search;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.SearchAggregations;
 import quillstone.http.ApiException;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
+import quillstone.model.search.SearchWeight;
 
 /**
  * A parsed search: what the shards are asked, and how the answer is shown.
@@ -36,6 +40,8 @@ record SearchRequest(
     List<InnerHits> topHits,
     @Nullable Query unfiltered,
     List<SearchRequest> parts) {
+  /** So that one request leaves the coordinator's window to others. */
+  static final int TOP_HITS_AT_ONCE = 32;
 
   /** One with no sort, aggregations or pages. */
   static SearchRequest plain(
@@ -79,6 +85,33 @@ record SearchRequest(
         topHits,
         unfiltered,
         byIndex);
+  }
+
+  /** About the heap of all its searches that may be under way at once, on all its indices. */
+  long weight() {
+    if (!parts.isEmpty()) {
+      return parts.stream().mapToLong(SearchRequest::weight).sum();
+    }
+    long bytes = SearchWeight.of(search);
+    if (grouping != null) {
+      bytes += grouping.innerHits().stream().mapToLong(this::weightOf).sum();
+    }
+    return topHits.isEmpty()
+        ? bytes
+        : bytes
+            + TOP_HITS_AT_ONCE
+                * readTopHits().stream().mapToLong(this::weightOf).max().orElseThrow();
+  }
+
+  /** Within filters, one stands many times. */
+  private Set<InnerHits> readTopHits() {
+    Set<InnerHits> different = Collections.newSetFromMap(new IdentityHashMap<>());
+    different.addAll(topHits);
+    return different;
+  }
+
+  private long weightOf(InnerHits further) {
+    return SearchWeight.of(search.query()) + SearchWeight.of(further.fetch());
   }
 
   InnerHits innerHits(int place) {

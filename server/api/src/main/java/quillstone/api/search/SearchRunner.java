@@ -14,7 +14,6 @@ import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
-import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Searches;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
@@ -63,7 +62,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     long cutoffNanos = request.arrivalNanos() + timeoutNanos - keptNanos;
     var answer = new CompletableFuture<Answer>();
     var _ =
-        start(search, policy, cutoffNanos, others)
+        start(parsed, cutoffNanos, others)
             .whenComplete(
                 (done, failure) -> {
                   if (failure == null) {
@@ -117,8 +116,10 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   }
 
   private CompletableFuture<Answer> start(
-      Search search, SearchPolicy policy, long cutoffNanos, CompletableFuture<Void> others) {
-    long bytes = SearchWeight.of(search);
+      SearchRequest parsed, long cutoffNanos, CompletableFuture<Void> others) {
+    Search search = parsed.search();
+    SearchPolicy policy = parsed.policy();
+    long bytes = parsed.weight();
     if (bytes <= LIGHT_BYTES) {
       return searches.search(search, policy.freshStatistics(), cutoffNanos);
     }

@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.List;
+import java.util.Objects;
 import quillstone.model.search.Fetch.Highlight;
 
 /**
@@ -13,6 +14,9 @@ public final class SearchWeight {
 
   private static final long VALUE_BYTES = 64;
 
+  /** The sizes above allow for a text of this length. */
+  private static final int SHORT_CHARS = 16;
+
   /** Each field is sent with its own copy of the tags. */
   private static final long TAG_CHAR_BYTES = 5;
 
@@ -20,7 +24,21 @@ public final class SearchWeight {
 
   public static long of(Search search) {
     long bytes = of(search.query()) + of(SideQueries.of(search));
-    for (Highlight field : search.fetch().highlights()) {
+    for (int i = 0; i < search.facets().size(); i++) {
+      bytes += FacetWeight.withoutFilters(search.facets().get(i));
+    }
+    return bytes + ofTags(search.fetch());
+  }
+
+  /** What a further search adds, which fetches this. */
+  public static long of(Fetch fetch) {
+    return ofTags(fetch)
+        + of(fetch.highlights().stream().map(Highlight::query).filter(Objects::nonNull).toList());
+  }
+
+  private static long ofTags(Fetch fetch) {
+    long bytes = 0;
+    for (Highlight field : fetch.highlights()) {
       bytes +=
           VALUE_BYTES * (1 + field.matchedFields().size())
               + TAG_CHAR_BYTES * (field.preTag().length() + field.postTag().length());
@@ -36,15 +54,15 @@ public final class SearchWeight {
       case Query.Boost boosted -> of(boosted.query());
       case Query.ConstantScore constant -> of(constant.query());
       case Query.Phrase phrase -> CLAUSE_BYTES * phrase.terms().size();
-      case Query.Terms terms -> CLAUSE_BYTES + VALUE_BYTES * terms.texts().size();
-      case Query.Ids ids -> CLAUSE_BYTES + VALUE_BYTES * ids.ids().size();
+      case Query.Terms terms -> CLAUSE_BYTES + ofValues(terms.texts());
+      case Query.Ids ids -> CLAUSE_BYTES + ofValues(ids.ids());
       case Query.Ranges ranges -> CLAUSE_BYTES + VALUE_BYTES * ranges.mins().size();
       case Query.Draft(QueryDraft.OpenProximity open) -> of(open.query());
       case Query.Draft(QueryDraft draft) -> CLAUSE_BYTES * QueryDraft.sizeOf(draft);
       case Query.Proximity near -> of(near.rule());
-      case Query.Term _,
-          Query.Regexp _,
-          Query.Fuzzy _,
+      case Query.Term term -> CLAUSE_BYTES + beyondShort(term.text());
+      case Query.Regexp pattern -> CLAUSE_BYTES + beyondShort(pattern.pattern());
+      case Query.Fuzzy _,
           Query.LaterFields _,
           Query.Range _,
           Query.TermRange _,
@@ -62,6 +80,19 @@ public final class SearchWeight {
       bytes += of(clause);
     }
     return bytes;
+  }
+
+  private static long ofValues(List<String> values) {
+    long bytes = VALUE_BYTES * values.size();
+    for (String value : values) {
+      bytes += beyondShort(value);
+    }
+    return bytes;
+  }
+
+  /** It is held as text, and encoded too. */
+  private static long beyondShort(String text) {
+    return 2L * Math.max(0, text.length() - SHORT_CHARS);
   }
 
   private static long of(ProximityRule rule) {

@@ -59,7 +59,7 @@ public final class Matches {
   /** Reads a query for each index by its own mapping, within the filter of its alias. */
   public static List<Matches> in(List<IndexBinding> indices, Function<QueryParser, Query> read) {
     long nowMillis = System.currentTimeMillis();
-    Mapping all = MappingUnions.of(indices.stream().map(IndexBinding::first).toList()).getFirst();
+    Mapping all = MappingUnions.of(indices.stream().map(IndexBinding::first).toList()).next();
     BiFunction<Index, Mapping, Query> parse =
         (index, mapping) -> {
           try {

@@ -287,7 +287,10 @@ final class ShardQueue {
     }
   }
 
-  /** A task that is too long for one thread is cut up among the peers. What a peer had no room for is not, since more pieces would take more room. */
+  /**
+   * A task that is too long for one thread is cut up among the peers. What a peer had no room for
+   * is not, since more pieces would take more room.
+   */
   private void moveWanted(List<Attempt> from, List<Attempt> to, long shardNanos) {
     for (Attempt attempt : from) {
       if (attempt.isRepeat()) {
