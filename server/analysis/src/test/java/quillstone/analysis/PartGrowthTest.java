@@ -1,5 +1,6 @@
 package quillstone.analysis;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -199,7 +200,7 @@ class PartGrowthTest {
     return names.map("'language':'%s'"::formatted).toList();
   }
 
-  private static TreeSet<String> namesIn(Class<?> reader) {
+  private static Set<String> namesIn(Class<?> reader) {
     try (InputStream in = reader.getResourceAsStream(reader.getSimpleName() + ".class")) {
       var names = new TreeSet<String>();
       for (PoolEntry entry :

@@ -26,7 +26,7 @@ public final class AggregationRoom {
 
   private static final ScopedValue<AggregationRoom> CURRENT = ScopedValue.newInstance();
 
-  private final Map<JsonNode, Map<Mapping.Type, Set<BytesRef>>> lists = new IdentityHashMap<>(2);
+  private final IdentityHashMap<JsonNode, Map<Mapping.Type, Set<BytesRef>>> lists = new IdentityHashMap<>(2);
   private List<Facet> facets = List.of();
   private int weighedFacets;
   private long bytes;
@@ -85,7 +85,7 @@ public final class AggregationRoom {
   }
 
   private static long weightOf(JsonNode node) {
-    long weight = NODE_BYTES + (node.isTextual() ? node.textValue().length() : 0);
+    long weight = (long) NODE_BYTES + (node.isTextual() ? node.textValue().length() : 0);
     for (var member : node.properties()) {
       weight += member.getKey().length();
     }
