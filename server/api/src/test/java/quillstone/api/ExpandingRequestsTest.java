@@ -82,6 +82,64 @@ class ExpandingRequestsTest {
     }
   }
 
+  @Test
+  void theClausesOfOneNameMayBeMany() throws IOException {
+    save("list", 1000, i -> "{'term': {'k': {'value': 'v%d', '_name': 'party'}}}".formatted(i));
+
+    Reply reply = percolate(1, "{'k': 'v0'}", 10);
+
+    assertThat(
+            reply.at("/hits/hits/0/fields/_percolator_document_slot_0_matched_queries").toString())
+        .isEqualTo("[\"party\"]");
+  }
+
+  @Test
+  void oneSearchsNamesDoNotFillTheAnswer() throws IOException {
+    save("plain", 1, _ -> named("own"));
+    save("wordy", 100, i -> named("n".repeat(2000) + i));
+
+    Reply reply = percolate(1000, "{'body': 'harbour'}", 10);
+
+    assertThat(reply.at("/hits/hits").findValuesAsText("_id")).containsExactly("plain", "wordy");
+    assertThat(reply.at("/hits/hits/0/fields")).hasSize(1001);
+    assertThat(reply.at("/hits/hits/1/fields")).hasSize(1);
+    assertThat(reply.at("/_shards/failures").findValuesAsText("id")).containsExactly("wordy");
+  }
+
+  @Test
+  void theNamesOfAllHitsCountAsTheirText() throws IOException {
+    for (int id = 0; id < 40; id++) {
+      save("s" + id, 1, _ -> named("n".repeat(3000)));
+    }
+
+    assertThat(percolate(1000, "{'body': 'harbour'}", 40).reason()).contains("100 MiB of text");
+  }
+
+  @Test
+  void candidatesThatDoNotFitAPageComeInSmallerOnes() throws IOException {
+    for (int id = 0; id < 70; id++) {
+      save("s" + id, 1, _ -> named("own"));
+    }
+    index.archive.mostHits = 100;
+
+    assertThat(percolate(1, "{'body': 'harbour'}", 99).at("/hits/hits")).hasSize(70);
+  }
+
+  private static String named(String name) {
+    return "{'match': {'body': {'query': 'harbour', '_name': '%s'}}}".formatted(name);
+  }
+
+  private void save(String id, int clauses, IntFunction<String> clause) throws IOException {
+    put(id, "{'query': {'bool': {'should': [%s]}}}".formatted(list(clauses, clause)));
+  }
+
+  private Reply percolate(int copies, String document, int size) throws IOException {
+    return index.call(
+        SEARCH,
+        "{'size': %d, '_source': false, 'query': {'percolate': {'field': 'query', 'documents': [%s]}}}"
+            .formatted(size, list(copies, _ -> document)));
+  }
+
   private void put(String id, String source) throws IOException {
     Reply reply = index.call("PUT /archive/_doc/" + id, source);
     assertThat(reply.status()).as(reply.body()).isEqualTo(201);

@@ -26,7 +26,8 @@ public final class AggregationRoom {
 
   private static final ScopedValue<AggregationRoom> CURRENT = ScopedValue.newInstance();
 
-  private final IdentityHashMap<JsonNode, Map<Mapping.Type, Set<BytesRef>>> lists = new IdentityHashMap<>(2);
+  private final IdentityHashMap<JsonNode, Map<Mapping.Type, Set<BytesRef>>> lists =
+      new IdentityHashMap<>(2);
   private List<Facet> facets = List.of();
   private int weighedFacets;
   private long bytes;

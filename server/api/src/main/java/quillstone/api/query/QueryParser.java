@@ -60,7 +60,7 @@ public final class QueryParser {
   private boolean shufflesByTime;
 
   /** The clauses with a {@code _name}. Only a saved search may have any. */
-  private @Nullable Map<String, Query> named;
+  private @Nullable Map<String, List<Query>> named;
 
   private Mapping searched;
 
@@ -382,12 +382,12 @@ public final class QueryParser {
   }
 
   private Query clause(String place, JsonNode node) {
-    Map<String, Query> names = named;
+    Map<String, List<Query>> names = named;
     String name = names == null ? null : takeName(node);
     Query query = ended(ofType(place, node));
     if (names != null && name != null) {
       Query own = QueryLimits.normalized(() -> query);
-      names.merge(name, own, (one, other) -> Queries.anyOf(List.of(one, other)));
+      names.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(own);
     }
     return query;
   }

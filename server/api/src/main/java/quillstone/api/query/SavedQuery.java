@@ -3,6 +3,7 @@ package quillstone.api.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -17,10 +18,10 @@ import quillstone.model.search.Query;
 /**
  * The query in a field of type {@code percolator}, as some mapping reads it.
  *
- * @param named its clauses that have a {@code _name}
+ * @param named its clauses of each {@code _name}
  * @param takesNewFields whether a field that is added later could be among those that it searches
  */
-public record SavedQuery(Query query, Map<String, Query> named, boolean takesNewFields) {
+public record SavedQuery(Query query, Map<String, List<Query>> named, boolean takesNewFields) {
   /** Every replica reads it when it is put, and a coordinator whenever it may match. */
   private static final int MAX_BYTES = 256 << 10;
 

@@ -43,11 +43,14 @@ final class Percolation {
 
   private static final int ENTRY_BYTES = 256;
 
+  /** Of one hit, so that no saved search fills an answer by itself. */
+  private static final int MAX_NAME_BYTES = 4 << 20;
+
   /** It keeps the JSON and not the query, which may be a hundred times as large. */
-  private record Match(byte[] json, BitSet slots, @Nullable String failure) {}
+  private record Match(byte[] json, BitSet slots, boolean hasNames, @Nullable String failure) {}
 
   /** A saved search that matched, as it was when it was tried. */
-  private record Alert(Match match, @Nullable Condition revision) {}
+  private record Alert(Match match, int shard, @Nullable Condition revision) {}
 
   final Index index;
   final Percolate clause;
@@ -134,7 +137,8 @@ final class Percolation {
             skipped.add(index.name(), candidate.shard(), candidate.id(), match.failure);
           } else if (!match.slots.isEmpty()) {
             kept.charge(ENTRY_BYTES);
-            matchesById.put(candidate.id(), new Alert(match, candidate.revision()));
+            matchesById.put(
+                candidate.id(), new Alert(match, candidate.shard(), candidate.revision()));
           }
         });
   }
@@ -142,14 +146,21 @@ final class Percolation {
   /** New fields may have pushed a search past a limit, and that must not stop the others. */
   private Match run(byte[] json, SearchAccount work) {
     try {
-      BitSet slots = requireNonNull(documents).matches(read(json).query(), work);
-      return new Match(slots.isEmpty() ? new byte[0] : json, slots, null);
+      SavedQuery search = read(json);
+      BitSet slots = requireNonNull(documents).matches(search.query(), work);
+      return new Match(
+          slots.isEmpty() ? new byte[0] : json, slots, !search.named().isEmpty(), null);
     } catch (ApiException | TooMuchWorkException e) {
-      if (e instanceof ApiException refusal && refusal.status() != 400) {
-        throw e;
-      }
-      return new Match(new byte[0], new BitSet(), String.valueOf(e.getMessage()));
+      return new Match(new byte[0], new BitSet(), false, faultOfOne(e));
     }
+  }
+
+  /** Throws the failure, unless it is one saved search's own. */
+  private static String faultOfOne(RuntimeException failure) {
+    if (failure instanceof ApiException refusal && refusal.status() != 400) {
+      throw failure;
+    }
+    return String.valueOf(failure.getMessage());
   }
 
   void finish() {
@@ -220,7 +231,8 @@ final class Percolation {
   }
 
   /**
-   * Adds what a hit shows of the documents, if it is among the matches.
+   * Adds what a hit shows of the documents, if it is among the matches. One whose names or snippets
+   * cannot be found is shown without them, and noted as skipped.
    *
    * @param alone whether the search has no other such clause, so that no name needs this one's
    */
@@ -230,37 +242,64 @@ final class Percolation {
       List<Fetch.Highlight> wanted,
       HitNotes notes,
       Map<String, List<String>> snippets,
+      SkippedSearches skipped,
       SearchAccount work) {
     Alert alert = matchesById.get(hit.id());
     if (alert == null) {
       return;
     }
     Match match = alert.match;
-    HeldDocuments held = requireNonNull(documents);
-    SavedQuery search = read(match.json);
-    String slotField = alone ? SLOT : SLOT + "_" + clause.name();
-    List<Integer> slots = match.slots.stream().boxed().toList();
-    notes.slots().put(slotField, slots);
+    var slots =
+        new HitNotes.Slots(alone ? SLOT : SLOT + "_" + clause.name(), match.slots, Map.of());
+    if (match.hasNames || !wanted.isEmpty()) {
+      work.poll();
+      try {
+        SavedQuery search = read(match.json);
+        slots = withNames(slots, search, work);
+        addSnippets(search, match.slots, alone, wanted, snippets, work);
+      } catch (ApiException | TooMuchWorkException e) {
+        skipped.add(index.name(), alert.shard, hit.id(), faultOfOne(e));
+      }
+    }
+    notes.slots().add(slots);
     if (clause.label() != null) {
       notes.matchedQueries().add(clause.label());
     }
-    search
-        .named()
-        .forEach(
-            (name, query) ->
-                held.matches(query, work).stream()
-                    .filter(match.slots::get)
-                    .forEach(
-                        slot ->
-                            notes
-                                .clauses()
-                                .computeIfAbsent(
-                                    slotField + "_" + slot + "_matched_queries",
-                                    _ -> new ArrayList<>())
-                                .add(name)));
-    for (int slot : wanted.isEmpty() ? List.<Integer>of() : slots) {
+  }
+
+  private HitNotes.Slots withNames(HitNotes.Slots slots, SavedQuery search, SearchAccount work) {
+    var named = new LinkedHashMap<String, BitSet>();
+    for (var name : search.named().entrySet()) {
+      var places = new BitSet();
+      for (Query each : name.getValue()) {
+        work.poll();
+        places.or(requireNonNull(documents).matches(each, work));
+      }
+      places.and(slots.all());
+      if (!places.isEmpty()) {
+        named.put(name.getKey(), places);
+      }
+    }
+    var all = new HitNotes.Slots(slots.field(), slots.all(), named);
+    if (all.textBytes() > MAX_NAME_BYTES) {
+      throw new TooMuchWorkException(
+          "it matches, but the names of its clauses come to over %d MiB for these documents"
+              .formatted(MAX_NAME_BYTES >> 20));
+    }
+    return all;
+  }
+
+  private void addSnippets(
+      SavedQuery search,
+      BitSet slots,
+      boolean alone,
+      List<Fetch.Highlight> wanted,
+      Map<String, List<String>> snippets,
+      SearchAccount work) {
+    for (int slot : wanted.isEmpty() ? new int[0] : slots.stream().toArray()) {
       String prefix = (alone ? "" : clause.name() + "_") + (sources.size() > 1 ? slot + "_" : "");
-      held.snippets(slot, search.query(), wanted, work)
+      requireNonNull(documents)
+          .snippets(slot, search.query(), wanted, work)
           .forEach((field, texts) -> snippets.put(prefix + field, texts));
     }
   }

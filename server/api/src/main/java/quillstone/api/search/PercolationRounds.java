@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +47,13 @@ import quillstone.search.account.TooMuchWorkException;
  */
 final class PercolationRounds {
   private static final int PAGE = 5000;
+
+  /** Long saved searches come in smaller pages, of about this size. */
+  private static final int PAGE_BYTES = 8 << 20;
+
+  /** So many of the longest fit that. */
+  private static final int LEAST_PAGE = 32;
+
   private static final List<SortKey> BY_ID = List.of(new SortKey(SortKey.ID, false));
   private static final Result LEARNED = new Result(200, 0, _ -> {});
 
@@ -56,7 +64,7 @@ final class PercolationRounds {
   private final LikenessLookups lookups;
   private final SearchPolicy policy;
   private final Allowance room;
-  private final SearchAccount kept = newAccount();
+  private final SearchAccount kept;
   private final SkippedSearches skipped = new SkippedSearches();
 
   /** What runs the search proper, and gives its answer to the presenter. */
@@ -81,6 +89,7 @@ final class PercolationRounds {
     this.lookups = lookups;
     this.policy = policy;
     this.room = room;
+    kept = newAccount();
   }
 
   /** The query among the documents that the index's name shows. It may have any number of terms. */
@@ -160,12 +169,18 @@ final class PercolationRounds {
               each.attempt(hit, skipped, kept, work);
             }
           }
-          if (hits.size() == PAGE) {
-            return attempt(each, page.paged(hits.getLast().sortValues(), PAGE), next);
+          if (hits.size() == page.limit()) {
+            long bytes = hits.stream().mapToLong(Hit::textBytes).sum();
+            int size = Math.clamp((long) PAGE_BYTES * hits.size() / (bytes + 1), LEAST_PAGE, PAGE);
+            return attempt(each, page.paged(hits.getLast().sortValues(), size), next);
           }
           each.finish();
           return next.get();
-        });
+        },
+        refusal ->
+            refusal.status() == 400 && page.limit() > LEAST_PAGE
+                ? attempt(each, page.paged(page.after(), LEAST_PAGE), next)
+                : completedFuture(refusal));
   }
 
   private CompletableFuture<Result> search(
@@ -231,13 +246,20 @@ final class PercolationRounds {
 
   private Result described(
       SearchPlan plan, Answer.Found found, BiFunction<SearchPlan, Answer.Found, Result> present) {
+    // A shard that is down has taken all the time, and the others' alerts must still be given.
+    Duration timeout =
+        found.coverage().partial()
+            ? policy.timeout().multipliedBy(5).dividedBy(4)
+            : policy.timeout();
     var notes = new IdentityHashMap<Hit, HitNotes>();
     var hits = new ArrayList<>(found.ranked().hits());
     for (int i = plan.request().from(); i < hits.size(); i++) {
       Hit hit = hits.get(i);
-      hits.set(i, described(plan, hit, plan.requestOf(hit.shard()).search().fetch(), notes));
+      hits.set(
+          i, described(plan, hit, plan.requestOf(hit.shard()).search().fetch(), timeout, notes));
     }
-    TopHitSearches.changeHits(plan, (hit, options) -> described(plan, hit, options.fetch(), notes));
+    TopHitSearches.changeHits(
+        plan, (hit, options) -> described(plan, hit, options.fetch(), timeout, notes));
     return present.apply(
         new SearchPlan(
             plan.indices(),
@@ -251,16 +273,21 @@ final class PercolationRounds {
 
   /** The hit with its snippets. What else it shows of the documents goes into the notes. */
   private Hit described(
-      SearchPlan plan, Hit hit, Fetch fetch, IdentityHashMap<Hit, HitNotes> notes) {
+      SearchPlan plan,
+      Hit hit,
+      Fetch fetch,
+      Duration timeout,
+      IdentityHashMap<Hit, HitNotes> notes) {
     List<Percolation> own = percolationsOf(plan.indexOf(hit.shard()));
     List<Fetch.Highlight> wanted = fetch.highlights();
-    var noted = new HitNotes(new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+    var noted = new HitNotes(new ArrayList<>(1), new ArrayList<>());
     var snippets = new LinkedHashMap<>(hit.highlights());
-    try (var work = wanted.isEmpty() ? new SearchAccount(HEAP, () -> false) : newAccount()) {
-      own.forEach(each -> each.describe(hit, own.size() == 1, wanted, noted, snippets, work));
+    try (var work = newAccount(timeout)) {
+      own.forEach(
+          each -> each.describe(hit, own.size() == 1, wanted, noted, snippets, skipped, work));
     }
     Hit shown = hit.withHighlights(snippets);
-    kept.chargeText(shown.textBytes());
+    kept.chargeText(shown.textBytes() + noted.textBytes());
     notes.put(shown, noted);
     return shown;
   }
@@ -295,6 +322,15 @@ final class PercolationRounds {
       Search search,
       int quarters,
       Function<Answer.Found, CompletableFuture<Result>> next) {
+    return ask(index, search, quarters, next, CompletableFuture::completedFuture);
+  }
+
+  private CompletableFuture<Result> ask(
+      Index index,
+      Search search,
+      int quarters,
+      Function<Answer.Found, CompletableFuture<Result>> next,
+      Function<Result, CompletableFuture<Result>> ifRefused) {
     var hurried =
         new SearchPolicy(
             policy.timeout().multipliedBy(quarters).dividedBy(4),
@@ -314,7 +350,7 @@ final class PercolationRounds {
         .thenCompose(
             result -> {
               Answer.Found found = answer.get();
-              return found == null ? completedFuture(result) : onWorker(() -> next.apply(found));
+              return found == null ? ifRefused.apply(result) : onWorker(() -> next.apply(found));
             });
   }
 
@@ -336,10 +372,14 @@ final class PercolationRounds {
   }
 
   private SearchAccount newAccount() {
+    return newAccount(policy.timeout());
+  }
+
+  private SearchAccount newAccount(Duration timeout) {
     return new SearchAccount(
         HEAP,
         () -> {
-          if (!turns.hasTime(policy.timeout())) {
+          if (!turns.hasTime(timeout)) {
             throw ApiException.overloaded(
                 "the timeout passed before [percolate] had tried every saved search that may match: raise [timeout]");
           }

@@ -72,6 +72,7 @@ record SearchResult(
     IntFunction<String> suffixes = suffixes(cursor, /* throughClient= */ true);
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + cursor.length();
+      bytes += plan.notes().apply(hit).textBytes();
       bytes += request.fields() == null ? 0 : hit.source().length;
     }
     for (Finding.Ranked inner : InnerHitSearches.findingsOf(plan)) {
@@ -80,7 +81,12 @@ record SearchResult(
     for (List<Hit> top : TopHitSearches.hitsOf(plan)) {
       bytes +=
           top.stream()
-              .mapToLong(hit -> HIT_FRAME_BYTES + hit.id().length() + 2 * hit.textBytes())
+              .mapToLong(
+                  hit ->
+                      HIT_FRAME_BYTES
+                          + hit.id().length()
+                          + 2 * hit.textBytes()
+                          + plan.notes().apply(hit).textBytes())
               .sum();
     }
     String scrollId = request.scroll() == null ? "" : nextScrollId(request.scroll(), cursor);

@@ -34,9 +34,6 @@ final class TopHitSearches implements Searches {
   private static final int MAX_BUCKETS = 1000;
   private static final int MAX_TRIES = 4;
 
-  /** So that one request leaves the coordinator's window to others. */
-  private static final int AT_ONCE = 32;
-
   private final SearchPlan plan;
   private final LongSupplier nowNanos;
   private volatile List<List<Hit>> hits = List.of();
@@ -173,7 +170,7 @@ final class TopHitSearches implements Searches {
 
     CompletableFuture<Void> run() {
       return CompletableFuture.allOf(
-          IntStream.range(0, Math.min(AT_ONCE, wanted.size()))
+          IntStream.range(0, Math.min(SearchRequest.TOP_HITS_AT_ONCE, wanted.size()))
               .mapToObj(_ -> searchNext())
               .toArray(CompletableFuture<?>[]::new));
     }
