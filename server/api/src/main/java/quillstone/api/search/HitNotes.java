@@ -27,17 +27,17 @@ record HitNotes(List<Slots> slots, List<String> matchedQueries) {
   /**
    * The places of one clause's documents that it matches.
    *
-   * @param field the name of a member of {@code fields}
+   * @param field their name among the hit's fields
    * @param named those among them that its own clauses of each name match
    */
   record Slots(String field, BitSet all, Map<String, BitSet> named) {
     /** About what is written of them. */
     long textBytes() {
-      long bytes = field.length() + FIELD_FRAME_BYTES + (long) SLOT_BYTES * all.cardinality();
+      long bytes = (long) field.length() + FIELD_FRAME_BYTES + (long) SLOT_BYTES * all.cardinality();
       for (var name : named.entrySet()) {
         bytes += (name.getKey().length() + 3L) * name.getValue().cardinality();
       }
-      long frameBytes = field.length() + OF_NAMES.length() + SLOT_BYTES + FIELD_FRAME_BYTES;
+      long frameBytes = (long) field.length() + OF_NAMES.length() + SLOT_BYTES + FIELD_FRAME_BYTES;
       return bytes + frameBytes * withNames().cardinality();
     }
 
