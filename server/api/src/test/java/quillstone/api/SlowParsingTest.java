@@ -127,7 +127,8 @@ class SlowParsingTest {
             startingThreads.add(Thread.currentThread().threadId());
             return 0;
           };
-      for (var write : Map.of("POST /month-0/_bulk", "{'index':{}}\n").entrySet()) {
+      for (var write :
+          Map.of("PUT /month-0/_doc/a", "", "POST /month-0/_bulk", "{'index':{}}\n").entrySet()) {
         startingThreads.clear();
         var reply = served.client.call(write.getKey(), write.getValue() + "{'body':'writ'}\n");
 

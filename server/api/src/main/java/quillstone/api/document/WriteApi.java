@@ -149,19 +149,25 @@ public final class WriteApi {
         names -> {
           Index index =
               names.toWrite(request.parameters().text("index"), request.caller(), takedown);
-          Write write = TimedAnalysis.ofOne(request, () -> build.apply(new Writes(index)));
-          return refusalOf(request, names, index, write)
-              .thenCompose(
-                  refusal ->
-                      refusal.isEmpty()
-                          ? store
-                              .apply(request, index, write)
-                              .thenApply(
-                                  outcome ->
-                                      respond(index, write.id(), WriteResult.of(write, outcome)))
-                          : CompletableFuture.completedFuture(
-                              respond(index, write.id(), refusal.values().iterator().next())));
+          return TimedAnalysis.then(
+              request,
+              () -> TimedAnalysis.ofOne(request, () -> build.apply(new Writes(index))),
+              write -> send(request, names, index, write, store));
         });
+  }
+
+  private static CompletableFuture<Response> send(
+      Request request, IndexNames names, Index index, Write write, SlowPuts.Store store) {
+    return refusalOf(request, names, index, write)
+        .thenCompose(
+            refusal ->
+                refusal.isEmpty()
+                    ? store
+                        .apply(request, index, write)
+                        .thenApply(
+                            outcome -> respond(index, write.id(), WriteResult.of(write, outcome)))
+                    : CompletableFuture.completedFuture(
+                        respond(index, write.id(), refusal.values().iterator().next())));
   }
 
   private static CompletableFuture<Map<Integer, WriteResult>> refusalOf(

@@ -33,7 +33,8 @@ record HitNotes(List<Slots> slots, List<String> matchedQueries) {
   record Slots(String field, BitSet all, Map<String, BitSet> named) {
     /** About what is written of them. */
     long textBytes() {
-      long bytes = (long) field.length() + FIELD_FRAME_BYTES + (long) SLOT_BYTES * all.cardinality();
+      long bytes =
+          (long) field.length() + FIELD_FRAME_BYTES + (long) SLOT_BYTES * all.cardinality();
       for (var name : named.entrySet()) {
         bytes += (name.getKey().length() + 3L) * name.getValue().cardinality();
       }
