@@ -45,7 +45,7 @@ public final class WritePath {
     // Nothing vouches for a document that a pending join would take down.
     path = new JoinGate(path, id, means.documents(), service::catalog, nanos);
     // A feed that is replayed during a restore undoes nothing that the backup has.
-    path = new RestoredTies(path);
+    path = new RestoredTies(path, nanos);
     // The collection is routed before a write names a routing.
     path = new RoutingGate(path, means.controllers(), entry);
     // A write that could lose to a restore's copy is refused.

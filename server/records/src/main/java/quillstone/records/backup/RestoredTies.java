@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
@@ -20,20 +22,26 @@ import quillstone.model.document.WriteTerms;
  * because the restore had not got there. A plain write keeps its id's number, so the copy is that
  * very write or a later one.
  */
-public record RestoredTies(Documents documents) implements ForwardingDocuments {
+public record RestoredTies(Documents documents, LongSupplier nanos) implements ForwardingDocuments {
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    CompletableFuture<List<Outcome>> call = documents.write(writes, terms);
     for (Write write : writes) {
       if (write.restored()) {
-        return call.thenCompose(outcomes -> winTies(writes, outcomes, terms));
+        long startNanos = nanos.getAsLong();
+        Supplier<WriteTerms> left =
+            () ->
+                terms.withTimeout(
+                    Math.max(1, terms.nanosLeftAfter(nanos.getAsLong() - startNanos)));
+        return documents
+            .write(writes, terms)
+            .thenCompose(outcomes -> winTies(writes, outcomes, left));
       }
     }
-    return call;
+    return documents.write(writes, terms);
   }
 
   private CompletableFuture<List<Outcome>> winTies(
-      List<Write> writes, List<Outcome> outcomes, WriteTerms terms) {
+      List<Write> writes, List<Outcome> outcomes, Supplier<WriteTerms> left) {
     List<Integer> refused =
         IntStream.range(0, writes.size())
             .filter(
@@ -48,7 +56,7 @@ public record RestoredTies(Documents documents) implements ForwardingDocuments {
     var all = new ArrayList<>(outcomes);
     var tied = new ArrayList<Integer>();
     return documents
-        .getWithoutSources(ids, terms.timeoutNanos())
+        .getWithoutSources(ids, left.get().timeoutNanos())
         .thenCompose(
             reads -> {
               for (int i = 0; i < reads.size(); i++) {
@@ -59,7 +67,7 @@ public record RestoredTies(Documents documents) implements ForwardingDocuments {
                   tied.add(place);
                 }
               }
-              return tied.isEmpty() ? completedFuture(all) : replace(writes, tied, all, terms);
+              return tied.isEmpty() ? completedFuture(all) : replace(writes, tied, all, left.get());
             });
   }
 
