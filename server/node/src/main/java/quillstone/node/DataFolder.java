@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -49,6 +50,7 @@ public final class DataFolder implements AutoCloseable {
 
   private static final String OWNER = "owner";
   private static final String NUMBER = "number";
+  private static final String SPARE_NUMBER = "number-spare";
   private static final String MEMBERSHIP = "membership";
 
   private final Path root;
@@ -83,26 +85,39 @@ public final class DataFolder implements AutoCloseable {
   private List<Path> smallFiles() {
     var files =
         new ArrayList<>(
-            List.of(root.resolve(OWNER), root.resolve(NUMBER), MemoryFile.in(membership())));
+            List.of(root.resolve(OWNER), root.resolve(NUMBER), root.resolve(SPARE_NUMBER), MemoryFile.in(membership())));
     files.addAll(ControllerFiles.smallOnesIn(raft()));
     return files;
   }
 
   /** Call it before the owner is written, since only an earlier release's folder has that alone. */
   private static long readOrDrawNumber(Path root) throws IOException {
-    Path file = root.resolve(NUMBER);
-    try {
-      return IDENTITY.decode(Files.readAllBytes(file)).number();
-    } catch (NoSuchFileException _) {
-      if (Files.exists(root.resolve(OWNER))) {
-        return NodeLog.UNNUMBERED_FOLDER;
+    List<Path> files = List.of(root.resolve(NUMBER), root.resolve(SPARE_NUMBER));
+    var sound = new LinkedHashMap<Path, Long>();
+    boolean damaged = false;
+    for (Path file : files) {
+      try {
+        sound.put(file, IDENTITY.decode(Files.readAllBytes(file)).number());
+      } catch (NoSuchFileException _) {
+        // The folder is new, or of an earlier release.
+      } catch (MalformedException _) {
+        damaged = true;
       }
-    } catch (MalformedException _) {
-      // It passes for a new folder, which can only make receipts wait.
     }
-    long drawn = new SecureRandom().nextLong(NodeLog.UNNUMBERED_FOLDER + 1, Long.MAX_VALUE);
-    DurableFiles.replace(file, IDENTITY.encode(new Identity(drawn)));
-    return drawn;
+    if (sound.isEmpty() && !damaged && Files.exists(root.resolve(OWNER))) {
+      return NodeLog.UNNUMBERED_FOLDER;
+    }
+    // With both damaged it passes for a new folder, which can only make receipts wait.
+    long number =
+        sound.isEmpty()
+            ? new SecureRandom().nextLong(NodeLog.UNNUMBERED_FOLDER + 1, Long.MAX_VALUE)
+            : sound.firstEntry().getValue();
+    for (Path file : files) {
+      if (sound.getOrDefault(file, 0L) != number) {
+        DurableFiles.replace(file, IDENTITY.encode(new Identity(number)));
+      }
+    }
+    return number;
   }
 
   private static void claim(Path label, NodeId owner) throws IOException {

@@ -1,10 +1,12 @@
 package quillstone.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +29,25 @@ class DataFolderTest {
 
     assertThatThrownBy(() -> new DataFolder(folder, new NodeId("n3")))
         .hasMessageContaining("the data of n2, not of n3");
+  }
+
+  @Test
+  void aFolderKeepsItsNumberThroughABadBitInEitherCopy() throws IOException {
+    long number = numberAtAStart();
+
+    for (String name : List.of("number", "number-spare", "number")) {
+      byte[] bytes = Files.readAllBytes(folder.resolve(name));
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(folder.resolve(name), bytes);
+
+      assertThat(numberAtAStart()).isEqualTo(number);
+    }
+  }
+
+  private long numberAtAStart() throws IOException {
+    try (var opened = new DataFolder(folder, new NodeId("n2"))) {
+      return opened.number();
+    }
   }
 
   @ParameterizedTest
