@@ -13,6 +13,6 @@ not if its node had started on it since the override, and never for its damaged 
 | Spare such shards at the node alone | A node that has lost its seat would still drop them, and so it would an unreadable file. |
 | **Keep in the log which shards are left out, and name them and the damaged ones at each start** | Chosen. The controllers leave them out again, and the usual hand-over does the rest. |
 
-**Limit.** A log that is lost or cannot be read tells of no override.
+**A log that is lost** tells of no override. Such a start now names every copy on the disk whose shard has an epoch, so those are handed over before they can be dropped. An upgraded cluster has an epoch in every shard, so there a lost log costs a hand-over. `OverrideRulesTest.norIsOneThatHasLostItsSeatAndItsLog` tests it.
 
 **Tests.** `OverrideRulesTest.aDiskThatWasTakenOutBeforeItWasHandedOverIsNotDiscarded`, and `ShardLedgerTest.aDiskFromBeforeAnOverrideIsLeftOutAgainWithItsDamagedShards`.

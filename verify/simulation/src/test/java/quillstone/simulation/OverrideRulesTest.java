@@ -167,6 +167,30 @@ class OverrideRulesTest {
   }
 
   @Test
+  void norIsOneThatHasLostItsSeatAndItsLog() {
+    script.acknowledge(script.put());
+    Runnable returnOfC = overrideWithout(script.takedown());
+    script.fabric.drop(any(Request.Scan.class).and(to(C)));
+    returnOfC.run();
+    script.world.runFor(5 * SECONDS);
+    script.world.await(script.cluster.node(C).boot().store().checkpoint());
+    Drive.Snapshot real = script.drive(C).snapshot();
+    script.restartEmpty(C);
+    bringBack(script.fabric::heal);
+    script.cluster.destroy(Script.E);
+    script.beginMove(C, D);
+    script.await(() -> !script.group().concerns(C));
+    script.crash(C);
+    script.drive(C).restore(real);
+    script.drive(C).deleteFiles("log/");
+
+    script.cluster.start(C);
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.get().action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
   void aDiskFromBeforeTheOverrideIsHandedOverEvenIfItsNodeHasLostItsSeat() {
     script.acknowledge(script.put());
     Drive.Snapshot real = overrideWithoutTheDiskOfC(script.takedown());

@@ -241,7 +241,7 @@ public final class Replica implements Prover {
                           intact.minus(unproven),
                           Math.max(1, outside.clock().millis()),
                           outside.store().incomplete().union(unproven),
-                          log.knowledge().leftOut(),
+                          perhapsLeftOut(log, state.groups()),
                           state.featureVersion() < FeatureVersion.SUCCESSION ? null : traces(log),
                           controllers.folder()),
                       ATTEMPT_NANOS);
@@ -259,6 +259,17 @@ public final class Replica implements Prover {
 
   private @Nullable ShardSet traces(Opened log) {
     return log.hasScraps() ? null : replayed.union(outside.store().traces());
+  }
+
+  /** A log that is lost cannot say, so then it may be any copy of a shard that has had an override. */
+  private @Nullable ShardSet perhapsLeftOut(Opened log, Groups groups) {
+    if (!log.end().equals(LogPosition.START)) {
+      return log.knowledge().leftOut();
+    }
+    ShardSet shards =
+        ShardSet.unionOf(groups.list(), group -> group.epoch() > 0 ? group.shards() : ShardSet.EMPTY)
+            .intersect(outside.store().shards().union(outside.store().withDamagedFiles()));
+    return shards.isEmpty() ? null : shards;
   }
 
   /** The start goes on if the note cannot be written, since no answer depends on it. */
