@@ -36,7 +36,7 @@ public record Write(
     }
     if (condition != null
         && (restored
-            || (action == Action.TAKEDOWN && !(condition instanceof Condition.Unchanged))
+            || (action == Action.TAKEDOWN && !(condition instanceof Condition.Unchanged || condition instanceof Condition.Stands))
             || (!(condition instanceof Condition.Copies)
                 && (condition instanceof Condition.NotNewer) != (externalVersion != 0)))) {
       throw new IllegalArgumentException("this write cannot have the condition " + condition);
@@ -94,6 +94,14 @@ public record Write(
   /** Whether it must follow the very version that it finds, with no write in between. */
   public boolean isConditional() {
     return isUnversioned() && condition != null;
+  }
+
+  /** Whether it is a takedown that names the very one which was read, to replace its receipt. */
+  public boolean replacesReceiptOf(Version read) {
+    return action == Action.TAKEDOWN
+        && read.external() == 0
+        && condition instanceof Condition.Stands(long writeId)
+        && read.writeId() == writeId;
   }
 
   /** Whether only one of two such writes may succeed, so that it needs a ballot. */

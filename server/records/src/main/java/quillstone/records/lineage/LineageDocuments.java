@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ import quillstone.model.schema.CollectionEntry;
  * <p>Invariant: an outcome shows a takedown only if the catalog, as known after that has settled,
  * has no member that lacks it. That goes for a read and for a refused write as for the takedown's
  * acknowledgement. A later change of members begins a later view, and its {@link LineageSteward}
- * finds the takedown.
+ * finds the takedown. {@link RivalReceipts} sees to it that they have the same receipt.
  *
  * @param members gives each collection's own writes and reads
  */
@@ -116,6 +117,9 @@ public record LineageDocuments(
     /** By place, the takedowns behind refusals, which come without their receipts. */
     private final Map<Integer, Change> lookedUp = new HashMap<>();
 
+    /** By id and member, the takedowns that members have been seen to hold. */
+    private final Map<String, Map<Integer, Change>> held = new HashMap<>();
+
     Spread(List<Outcome> outcomes, IntFunction<String> ids, WriteTerms terms, long startNanos) {
       this.outcomes = new ArrayList<>(outcomes);
       this.ids = ids;
@@ -132,16 +136,85 @@ public record LineageDocuments(
       List<CollectionEntry> others =
           heirs.stream().filter(heir -> !reached.contains(heir.id())).toList();
       List<Integer> places = places(place -> !isKnownFinished(place, catalog));
-      if (others.isEmpty() || places.isEmpty()) {
+      Map<CollectionEntry, List<Write>> replacements =
+          others.isEmpty() ? replacements(places, heirs) : Map.of();
+      if (places.isEmpty() || (others.isEmpty() && replacements.isEmpty())) {
         return completedFuture(outcomes);
       }
       long leftNanos = terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
+      if (others.isEmpty()) {
+        return replace(replacements, leftNanos).thenCompose(_ -> proceed());
+      }
       if (leftNanos <= 0) {
         return giveUp(places, Reason.NO_MAJORITY, unreached(others.getFirst()));
       }
       List<Integer> unread = places(place -> takedownAt(place) == null);
       return (unread.isEmpty() ? send(places, others, leftNanos) : lookUp(unread, leftNanos))
           .thenCompose(_ -> proceed());
+    }
+
+    private Map<CollectionEntry, List<Write>> replacements(
+        List<Integer> places, List<CollectionEntry> heirs) {
+      var writes = new LinkedHashMap<CollectionEntry, List<Write>>();
+      var seen = new HashSet<String>();
+      for (int place : places) {
+        Map<Integer, Change> theirs = held.get(ids.apply(place));
+        if (theirs != null && seen.add(ids.apply(place))) {
+          theirs.put(collection.id(), requireNonNull(takedownAt(place)));
+          RivalReceipts.replacements(heirs, theirs)
+              .forEach(
+                  (member, write) -> writes.computeIfAbsent(member, _ -> new ArrayList<>()).add(write));
+        }
+      }
+      return writes;
+    }
+
+    private CompletableFuture<Void> replace(
+        Map<CollectionEntry, List<Write>> replacements, long leftNanos) {
+      WriteTerms left = terms.withTimeout(Math.max(0, leftNanos)).onBehalfOf(Requester.INSIDE);
+      var placesById = byId(places(_ -> true));
+      CompletableFuture<Void> noted = completedFuture(null);
+      for (var each : replacements.entrySet()) {
+        List<Write> writes = each.getValue();
+        noted =
+            noted.thenAcceptBoth(
+                members.apply(each.getKey()).write(writes, left),
+                (_, theirs) -> {
+                  for (int i = 0; i < writes.size(); i++) {
+                    noteReplaced(
+                        each.getKey(), requireNonNull(placesById.get(writes.get(i).id())), theirs.get(i));
+                  }
+                });
+      }
+      return noted;
+    }
+
+    private void noteReplaced(CollectionEntry member, List<Integer> places, Outcome theirs) {
+      Change now = takedownIn(theirs);
+      for (int place : places) {
+        if (now == null) {
+          withdraw(place, Reason.NO_MAJORITY, unreached(member));
+        } else if (member.id() != collection.id()) {
+          noteHeld(member, now);
+        } else if (outcomes.get(place) instanceof Outcome.Written own) {
+          outcomes.set(place, new Outcome.Written(now.head(), own.wasLive(), now.body()));
+        } else if (outcomes.get(place) instanceof Outcome.Found) {
+          outcomes.set(place, new Outcome.Found(now));
+        } else {
+          lookedUp.put(place, now);
+        }
+      }
+    }
+
+    private void noteHeld(CollectionEntry member, Change takedown) {
+      held.computeIfAbsent(takedown.key().id(), _ -> new HashMap<>()).put(member.id(), takedown);
+    }
+
+    private Map<String, List<Integer>> byId(List<Integer> places) {
+      var placesById = new LinkedHashMap<String, List<Integer>>();
+      places.forEach(
+          place -> placesById.computeIfAbsent(ids.apply(place), _ -> new ArrayList<>()).add(place));
+      return placesById;
     }
 
     private List<Integer> places(IntPredicate wanted) {
@@ -195,10 +268,7 @@ public record LineageDocuments(
     /** To all at once, so that a member which does not answer keeps it from no other. */
     private CompletableFuture<Void> send(
         List<Integer> places, List<CollectionEntry> others, long leftNanos) {
-      var placesById = new LinkedHashMap<String, List<Integer>>();
-      places.forEach(
-          place -> placesById.computeIfAbsent(ids.apply(place), _ -> new ArrayList<>()).add(place));
-      List<List<Integer>> sharing = List.copyOf(placesById.values());
+      List<List<Integer>> sharing = List.copyOf(byId(places).values());
       List<Write> takedowns =
           sharing.stream()
               .map(same -> requireNonNull(takedownAt(same.getFirst())))
@@ -222,6 +292,10 @@ public record LineageDocuments(
       }
       for (int i = 0; i < sharing.size(); i++) {
         int first = sharing.get(i).getFirst();
+        Change takedown = takedownIn(theirs.get(i));
+        if (takedown != null) {
+          noteHeld(member, takedown);
+        }
         if (foundDocument(theirs.get(i))) {
           outcomes.set(
               first,

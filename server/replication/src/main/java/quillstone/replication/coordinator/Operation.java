@@ -188,7 +188,14 @@ final class Operation {
    * Whether it is a write that needs a ballot, or any other operation that may have met a rival.
    */
   boolean hasProposer() {
-    return proposer != null || (last.write != null && (last.write.isExclusive() || isByBallot()));
+    return proposer != null
+        || (last.write != null && (last.write.isExclusive() || isByBallot() || opensReceipt()));
+  }
+
+  /** Whether it is a takedown whose receipt is to stand unless an earlier one does. */
+  boolean opensReceipt() {
+    Write write = last.write;
+    return write != null && write.action() == Action.TAKEDOWN && write.externalVersion() == 0;
   }
 
   /** Whether what it stores is {@linkplain Version#isByBallot by ballot}. */

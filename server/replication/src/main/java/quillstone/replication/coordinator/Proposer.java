@@ -35,6 +35,10 @@ import quillstone.replication.message.Request.Renewal;
  * <p>In a routed collection every put and delete takes a ballot, and an id has one contest. Each
  * write then follows the very version that it was checked against, and every refusal rests on a
  * decided one.
+ *
+ * <p>A takedown takes a ballot so that only one of several receipts is ever acknowledged. If it
+ * gets none at once, it stores a <em>stopgap</em> meanwhile, which removes the document and is below
+ * every other takedown.
  */
 final class Proposer {
   /** A plain write as it was first sent, and the version that it had read. */
@@ -50,6 +54,9 @@ final class Proposer {
 
   /** A rival that lost too releases its claim soon, so a write in doubt looks a few times. */
   private static final int MAX_DOUBTS = 4;
+
+  /** A first claim is often denied only since its clock was too low. */
+  private static final int DENIALS_BEFORE_STOPGAP = 2;
 
   private final Quorums quorums;
   private final Operation operation;
@@ -81,6 +88,7 @@ final class Proposer {
   private @Nullable Version writtenBack;
   private long pauseNanos;
   private int doubts;
+  private int deniedTakedowns;
 
   Proposer(Quorums quorums, Operation operation, @Nullable Write write, @Nullable Stamped stamped) {
     this.quorums = quorums;
@@ -119,7 +127,8 @@ final class Proposer {
           new Claim(place, version.rank(), version.stamp(), renewal, /* urgent= */ false, routed);
     } else if (needsClaim && (!routed || enterRoutedContest())) {
       var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, WriteIds.inBallots(writeId));
-      claim = new Claim(place, contest, ballot, null, /* urgent= */ plain != null, routed);
+      boolean urgent = plain != null || operation.opensReceipt();
+      claim = new Claim(place, contest, ballot, null, urgent, routed);
     }
     renewsNext = true;
     return claim;
@@ -146,7 +155,7 @@ final class Proposer {
     if (claim != null && claim.ballot().compareRounds(ballot) == 0) {
       claim = null;
     }
-    if (plain == null && change.version().writeId() == writeId) {
+    if (plain == null && change.version().writeId() == writeId && !operation.opensReceipt()) {
       sent = change;
     }
   }
@@ -182,6 +191,8 @@ final class Proposer {
     }
     if (write == null) {
       decide(reading, repairs, decided -> operation.finish(new Outcome.Found(decided)));
+    } else if (operation.opensReceipt()) {
+      takeDown(write, reading, repairs);
     } else if (plain != null) {
       resumePlain(plain, reading, repairs);
     } else if (sent != null) {
@@ -199,6 +210,59 @@ final class Proposer {
       release();
       repairs.accept(new ReadRepair.Item(operation, reading, Goal.SETTLE, this::refuse));
     }
+  }
+
+  /** Each round begins anew: it has the receipt that it finds decided, or else its own. */
+  private void takeDown(Write own, Reading reading, Consumer<ReadRepair.Item> repairs) {
+    Version read = reading.version();
+    boolean isStopgap = read.takenDown() && read.external() == 0 && read.stamp().view() == 0;
+    Outcome.Refused refusal = operation.refusal(reading.head());
+    Stamp ballot = ballotFor(0, reading);
+    if (refusal != null) {
+      operation.progressed();
+      operation.finish(refusal);
+    } else if (read.takenDown() && !isStopgap && !own.replacesReceiptOf(read)) {
+      decide(reading, repairs, this::acknowledgeReceipt);
+    } else if (ballot == null) {
+      if (++deniedTakedowns >= DENIALS_BEFORE_STOPGAP && !read.takenDown()) {
+        release();
+        Change stopgap = ownTakedown(new Stamp(0, 1, writeId), reading);
+        quorums.store(new StoreRound.Item(operation, stopgap, true, null, this::tryAgain));
+      } else {
+        tryAgain();
+      }
+    } else if (isStopgap) {
+      repairs.accept(
+          new ReadRepair.Item(
+              operation, reading, Goal.FETCH, held -> proposeReceipt(held, ballot, reading)));
+    } else {
+      proposeReceipt(ownTakedown(new Stamp(0, 0, writeId), reading), ballot, reading);
+    }
+  }
+
+  private Change ownTakedown(Stamp stamp, Reading reading) {
+    base = reading.head();
+    Change change = operation.change(reading.version(), stamp, reading.group());
+    operation.noteStamped(change, base);
+    return change;
+  }
+
+  private void proposeReceipt(Change takedown, Stamp ballot, Reading reading) {
+    Version version = takedown.version().underBallot(ballot);
+    if (takedown.version().stamp().view() != 0) {
+      // A later one has come in the stopgap's place.
+      tryAgain();
+    } else if (version.isAbove(reading.version())) {
+      var change = new Change(takedown.key(), version, takedown.body());
+      store(change, reading, /* own= */ true, this::acknowledgeReceipt);
+    } else {
+      release();
+      quorums.startAgainAbove(operation, reading.version(), reading.group().view());
+    }
+  }
+
+  private void acknowledgeReceipt(Change decided) {
+    operation.acknowledge(decided, decided.version().writeId() == writeId ? base : decided.head());
   }
 
   /**
@@ -408,7 +472,7 @@ final class Proposer {
   /** Stores a version again, unchanged, above every rival that it may have. */
   private void rewrite(Change held, Stamp ballot, Reading reading, Consumer<Change> then) {
     Version again = reading.version().rewrittenUnder(ballot);
-    Version raised = operation.isByBallot() ? again.bornAt(again.birth()) : again;
+    Version raised = operation.isByBallot() && !again.takenDown() ? again.bornAt(again.birth()) : again;
     if (isCleared(reading)
         && held.version().equals(reading.version())
         && raised.isAbove(held.version())) {

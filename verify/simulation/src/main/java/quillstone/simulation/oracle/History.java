@@ -356,6 +356,7 @@ final class History {
 
   /** Each version must come from a write that was not refused, and that may rank so high. */
   void checkAuthors() {
+    checkReceipts();
     var unclaimedDeletes = new HashSet<Long>();
     var seen = new HashSet<Long>();
     for (Change change : versions.tailMap(Version.NONE, false).values()) {
@@ -371,6 +372,20 @@ final class History {
     }
   }
 
+  /** Short of an override, all takedowns are answered with one receipt until that is closed. */
+  private void checkReceipts() {
+    long receipts =
+        attempts.stream()
+            .map(attempt -> attempt.outcome instanceof Outcome.Written done ? done.head().version() : Version.NONE)
+            .filter(version -> version.takenDown() && version.external() == 0)
+            .mapToLong(Version::writeId)
+            .distinct()
+            .count();
+    if (receipts > 1 && overriddenAt == 0) {
+      throw ACKNOWLEDGED_WRITES_SURVIVE.broken("a receipt was replaced among " + attempts);
+    }
+  }
+
   /** The writes that are known to have made the change, or else those that may have. */
   private List<Attempt> authorsOf(Change change) {
     var claimants = new ArrayList<Attempt>();
@@ -381,6 +396,9 @@ final class History {
           suspects.add(attempt);
         } else if (isSameWrite(attempt.version, change.version())) {
           claimants.add(attempt);
+        } else if (change.version().takenDown() && attempt.version.isAbove(change.version())) {
+          // It lost to a rival, and was answered with that one's receipt.
+          suspects.add(attempt);
         }
       }
     }

@@ -1,0 +1,140 @@
+package quillstone.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.A;
+import static quillstone.simulation.Script.ID;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.CollectionAdmin;
+import quillstone.records.lineage.CollectionService;
+import quillstone.replication.message.Request;
+import quillstone.testkit.world.Fabric;
+
+/** However takedowns of one id overlap, only one receipt is ever acknowledged. */
+class RivalTakedownsTest {
+  private static final CollectionAdmin.Terms TERMS =
+      new CollectionAdmin.Terms(5 * SECONDS, Requester.INSIDE);
+
+  private final Script s = new Script();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoAtOnceGetTheSameReceiptAndOneSaysWasLive(boolean withoutAReplica) {
+    s.acknowledge(s.put());
+    if (withoutAReplica) {
+      s.crash(A);
+      s.world.runFor(5 * SECONDS);
+    }
+
+    var first = s.begin(X, s.takedown());
+    var second = s.begin(Y, s.takedown());
+
+    assertThat(receiptOf(first)).isEqualTo(receiptOf(second)).isEqualTo(text(s.get().body()));
+    assertThat(written(first).wasLive()).isNotEqualTo(written(second).wasLive());
+  }
+
+  @Test
+  void oneThatIsHeldUpNeitherDelaysTheRemovalNorReplacesTheReceipt() {
+    s.acknowledge(s.put());
+    Write slow = s.takedown();
+    Fabric.Rule delay = s.fabric.hold(Script.sentBy(Y).and(Script.any(Request.Store.class)));
+    var late = s.begin(Y, slow);
+    s.world.runFor(10 * MILLIS);
+
+    var prompt = s.begin(X, s.takedown());
+    s.world.runFor(Request.Claim.LEASE_NANOS / 2);
+    assertThat(s.search().ranked().hits()).isEmpty();
+    String receipt = receiptOf(prompt);
+    delay.lift();
+
+    assertThat(receiptOf(late)).isEqualTo(receipt).isEqualTo(text(s.get().body()));
+    assertThat(written(prompt).wasLive()).isTrue();
+  }
+
+  @Test
+  void inTwoIndicesOfALineageBothEndWithTheSame() {
+    create("old", "new");
+    join("old", "new");
+
+    var first = takeDown(X, "old");
+    var second = takeDown(Y, "new");
+
+    assertThat(List.of(receiptOf(second), held("old"), held("new")))
+        .containsOnly(receiptOf(first));
+  }
+
+  @Test
+  void receiptsThatWereAcknowledgedBeforeAJoinBothStay() {
+    create("old", "new");
+    String ofOld = receiptOf(takeDown(X, "old"));
+    String ofNew = receiptOf(takeDown(X, "new"));
+
+    join("old", "new");
+
+    assertThat(receiptOf(takeDown(X, "new"))).isEqualTo(ofNew).isNotEqualTo(ofOld);
+    assertThat(List.of(held("old"), held("new"))).containsExactly(ofOld, ofNew);
+  }
+
+  private void create(String... names) {
+    for (String name : names) {
+      var spec = new CollectionSpec(name, 1, Mapping.DEFAULT);
+      var _ = s.world.await(service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
+    }
+    s.world.runFor(SECONDS);
+  }
+
+  private void join(String one, String other) {
+    var catalog = service(Y).catalog();
+    List<Integer> ids = List.of(catalog.named(one).id(), catalog.named(other).id());
+    var _ = s.world.await(service(Y).join(ids, TERMS));
+    s.world.runFor(SECONDS);
+  }
+
+  private CompletableFuture<Outcome> takeDown(NodeId coordinator, String index) {
+    return documents(coordinator, index)
+        .write(List.of(s.takedown()), 2 * SECONDS)
+        .thenApply(List::getFirst);
+  }
+
+  private String held(String index) {
+    Outcome read = s.world.await(documents(X, index).get(List.of(ID), 2 * SECONDS)).getFirst();
+    return text(((Outcome.Found) read).change().body());
+  }
+
+  private Documents documents(NodeId coordinator, String index) {
+    return service(coordinator).documentsOf(service(coordinator).catalog().named(index));
+  }
+
+  private CollectionService service(NodeId coordinator) {
+    return s.cluster.node(coordinator).front().collections();
+  }
+
+  private Outcome.Written written(CompletableFuture<Outcome> answer) {
+    assertThat(s.world.await(answer)).isInstanceOf(Outcome.Written.class);
+    return (Outcome.Written) answer.join();
+  }
+
+  private String receiptOf(CompletableFuture<Outcome> answer) {
+    return text(written(answer).receipt());
+  }
+
+  private static String text(byte[] body) {
+    return new String(body, UTF_8);
+  }
+}
