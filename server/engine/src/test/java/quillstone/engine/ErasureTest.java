@@ -9,6 +9,7 @@ import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -45,6 +46,31 @@ import quillstone.testkit.KnownBug;
 class ErasureTest {
   @TempDir Path folder;
   private final Changes changes = new Changes(3);
+
+  @Test
+  void norIsTheRoutingOfItsEarlierDelete() throws IOException {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
+      index.apply(IntStream.range(0, 3000).mapToObj(i -> changes.delete("old" + i)).toList());
+      Change kept = routedDelete("public", "anyone");
+      index.apply(List.of(routedDelete("sealed", "aardvark"), kept));
+      index.checkpoint();
+      index.apply(List.of(changes.takedown("sealed")));
+
+      await(index.store().erase(index.all, 0));
+
+      for (Path file : index.segmentFiles()) {
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("aardvark");
+      }
+      assertThat(await(index.store().heads(List.of(kept.key()))).getFirst().version().routing())
+          .isEqualTo("anyone");
+    }
+  }
+
+  private Change routedDelete(String id, String routing) {
+    Change plain = changes.delete(id);
+    var version = new Version(false, 0, 0, plain.version().stamp(), null, 0, routing);
+    return new Change(plain.key(), version, plain.body());
+  }
 
   @Test
   void noVersionOfATakenDownDocumentIsLeftInAnyFile() throws IOException {

@@ -10,4 +10,9 @@ public record Head(Key key, Version version, boolean live) {
   public static Head absent(Key key) {
     return new Head(key, Version.NONE, false);
   }
+
+  /** See {@link Version#withoutRouting}. */
+  public Head withoutRouting() {
+    return version.routing() == null ? this : new Head(key, version.withoutRouting(), live);
+  }
 }

@@ -130,6 +130,13 @@ public record Version(
     return named == null || (routing == null ? !unrouted : routing.equals(named));
   }
 
+  /** The same version, for where only its order matters. A routing may be a document's text. */
+  public Version withoutRouting() {
+    return routing == null
+        ? this
+        : new Version(takenDown, epoch, external, stamp, origin, fields, null, born, unrouted);
+  }
+
   /** The most that its routing takes in memory. */
   public int routingBytes() {
     return routing == null ? 0 : STRING_BYTES + 2 * routing.length();

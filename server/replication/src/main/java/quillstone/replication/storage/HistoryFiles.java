@@ -35,7 +35,10 @@ final class HistoryFiles {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
 
   /** It has the version of the format. */
-  private static final Pattern NAME = Pattern.compile("history-([0-9]{12})\\.v1");
+  private static final Pattern NAME = Pattern.compile("history-([0-9]{12})\\.v2");
+
+  /** The same format, but with the routings of documents that may be taken down. */
+  private static final Pattern WITH_ROUTINGS = Pattern.compile("history-[0-9]{12}\\.v1");
 
   /** Some 4 MB of heap. */
   private static final int MAX_CHAPTERS = 1 << 14;
@@ -186,7 +189,7 @@ final class HistoryFiles {
     }
     long mostBytes = Math.min(limitBytes, space.totalBytes() / PARTS_OF_THE_DISK);
     if (open == null || open.bytes > mostBytes / PARTS || open.chapters >= MAX_CHAPTERS / PARTS) {
-      volumes.add(new Volume(String.format(Locale.ROOT, "history-%012d.v1", ++lastNumber)));
+      volumes.add(new Volume(String.format(Locale.ROOT, "history-%012d.v2", ++lastNumber)));
     }
     Volume volume = volumes.getLast();
     volume.bytes += encoded.bytes().length;
@@ -250,6 +253,11 @@ final class HistoryFiles {
         volume.bytes = file.bytes();
         volumes.add(volume);
         read = read.thenCompose(_ -> loadFrom(0, volume));
+      } else if (WITH_ROUTINGS.matcher(file.name()).matches()) {
+        var deleted = new CompletableFuture<Void>();
+        Retry.untilDone(
+            loop, "deleting " + file.name(), () -> disk.delete(file.name()), () -> deleted.complete(null));
+        read = read.thenCompose(_ -> deleted);
       }
     }
     loop.when(read, loaded::complete, loaded::completeExceptionally);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import quillstone.index.format.DocOrder;
 import quillstone.index.segment.Deletions;
@@ -15,6 +16,7 @@ import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFileWriter;
 import quillstone.store.disk.SegmentFiles;
+import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionCursor;
 import quillstone.store.disk.VersionKey;
 
@@ -34,7 +36,10 @@ public final class Rewrite {
 
   private final List<SegmentFile> files = new ArrayList<>();
 
-  private Rewrite(List<MaskedSource> sources) {
+  private final Predicate<VersionKey> isTakenDown;
+
+  private Rewrite(List<MaskedSource> sources, Predicate<VersionKey> isTakenDown) {
+    this.isTakenDown = isTakenDown;
     this.sources = sources;
     indexed = sources.stream().filter(MaskedSource::hasIndex).toList();
   }
@@ -53,14 +58,18 @@ public final class Rewrite {
 
   /** Writes a file of documents and one of tombstones, or as many of those as have content. */
   public static Rewrite write(List<MaskedSource> sources, SegmentFiles folder) throws IOException {
-    return write(sources, Part.WHOLE, folder, _ -> {});
+    return write(sources, Part.WHOLE, folder, _ -> false, _ -> {});
   }
 
-  /** Likewise, but with a file of documents for each part, and it tells of the bytes of those. */
+  /**
+   * Likewise, but with a file of documents for each part, and it tells of the bytes of those.
+   *
+   * @param isTakenDown the ids whose deletes are to lose their routings
+   */
   public static Rewrite write(
-      List<MaskedSource> sources, List<Part> parts, SegmentFiles folder, LongConsumer onWritten)
+      List<MaskedSource> sources, List<Part> parts, SegmentFiles folder, Predicate<VersionKey> isTakenDown, LongConsumer onWritten)
       throws IOException {
-    var rewrite = new Rewrite(sources);
+    var rewrite = new Rewrite(sources, isTakenDown);
     try {
       for (Part part : parts) {
         rewrite.writeDocuments(part, folder, onWritten);
@@ -152,7 +161,7 @@ public final class Rewrite {
   private VersionCursor tombstones(Listing listing) {
     // An open takedown is kept only if no source has closed it.
     Listing read = listing == Listing.OPEN_TAKEDOWNS ? Listing.TAKEDOWNS : listing;
-    return VersionCursor.greatest(
+    VersionCursor kept = VersionCursor.greatest(
             sources.stream()
                 .filter(masked -> !masked.isFile() || !masked.hasIndex())
                 .map(
@@ -163,5 +172,11 @@ public final class Rewrite {
                             .filter(version -> !version.isDocument() && masked.shows(version)))
                 .toList())
         .filter(version -> listing.includes(version.version()));
+    return () -> {
+      StoredVersion next = kept.next();
+      return next == null || next.version().routing() == null || !isTakenDown.test(next.key())
+          ? next
+          : new StoredVersion(next.key(), next.version().withoutRouting(), next.doc(), next.content());
+    };
   }
 }

@@ -49,7 +49,7 @@ public final class Unindexed {
 
   /** What a manifest must list. */
   public synchronized List<Head> list() {
-    return List.copyOf(noted);
+    return noted.stream().map(Head::withoutRouting).toList();
   }
 
   /** The shards that have one, or are about to. It takes no lock. */

@@ -32,6 +32,7 @@ import quillstone.model.runtime.Disk.Space;
 import quillstone.store.StoreSettings;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
+import quillstone.store.disk.VersionKey;
 import quillstone.store.state.IndexSnapshot;
 import quillstone.store.state.IndexState;
 import quillstone.store.state.MaskedSource;
@@ -482,9 +483,15 @@ public final class Merger implements AutoCloseable {
     }
   }
 
+  private boolean isTakenDown(VersionKey key) {
+    try (var snapshot = state.pin()) {
+      return snapshot.catalog().held().contains(key.shard()) && snapshot.catalog().versionOf(key).takenDown();
+    }
+  }
+
   private Rewrite rewrite(List<MaskedSource> sources, LongConsumer onWritten) throws IOException {
     try {
-      return Rewrite.write(sources, partsOf(sources, files.folder().space()), files, onWritten);
+      return Rewrite.write(sources, partsOf(sources, files.folder().space()), files, this::isTakenDown, onWritten);
     } catch (CorruptSectionException | IOException | UncheckedIOException e) {
       verify(sources);
       throw e;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -18,8 +19,11 @@ import quillstone.index.format.WrittenSegment;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.RedactedFailure;
+import quillstone.store.disk.Listing;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
+import quillstone.store.disk.VersionCursor;
+import quillstone.store.disk.VersionKey;
 import quillstone.store.state.Catalog;
 import quillstone.store.state.IndexSnapshot;
 import quillstone.store.state.IndexState;
@@ -27,7 +31,7 @@ import quillstone.store.state.MaskedSource;
 
 /**
  * Takes the versions of taken-down ids, and all of dropped shards, off the disk. It starts from the
- * dead documents, so it never lists a shard's takedowns. One pass runs at a time, and takes more
+ * dead documents, and from the deletes that have routings, so it never lists a shard's takedowns. One pass runs at a time, and takes more
  * threads than one only if it would otherwise be late.
  */
 public final class SegmentEraser implements AutoCloseable {
@@ -43,6 +47,9 @@ public final class SegmentEraser implements AutoCloseable {
   private final Workers thread = new Workers("index-erase", 1);
 
   private final Workers rewriters;
+
+  /** For each file of tombstones that a pass has read, the shards in which any has a routing. */
+  private final Map<SegmentFile, ShardSet> routedShards = new ConcurrentHashMap<>();
 
   SegmentEraser(
       IndexState state, SegmentFiles files, Merger merger, Committer committer, int mostThreads) {
@@ -66,7 +73,7 @@ public final class SegmentEraser implements AutoCloseable {
   public long neededBytes() {
     long largest =
         state.peek().maskedFiles().stream()
-            .filter(masked -> masked.hasIndex() || masked.deadSinceMillis() != 0)
+            .filter(masked -> masked.hasIndex() || masked.deadSinceMillis() != 0 || !routedShards.getOrDefault(masked.file(), ShardSet.EMPTY).isEmpty())
             .mapToLong(MergeRoom::keptBytes)
             .max()
             .orElse(0);
@@ -180,13 +187,15 @@ public final class SegmentEraser implements AutoCloseable {
   private Map<SegmentFile, ShardSet> findTainted(ShardSet shards) {
     var tainted = new LinkedHashMap<SegmentFile, ShardSet>();
     try (IndexSnapshot snapshot = state.pin()) {
+      routedShards.keySet().retainAll(snapshot.catalog().files());
       for (MaskedSource masked : snapshot.catalog().maskedFiles().reversed()) {
         ShardSet present = masked.file().shards().intersect(shards);
         ShardSet found =
             present.filter(
                 shard ->
                     !masked.shards().contains(shard)
-                        || hasTakenDown(snapshot.catalog(), masked, shard));
+                        || hasTakenDown(snapshot.catalog(), masked, shard)
+                        || hasRoutingOfTakenDown(snapshot.catalog(), masked, shard));
         if (!found.isEmpty()) {
           tainted.put(masked.file(), found);
         }
@@ -202,6 +211,22 @@ public final class SegmentEraser implements AutoCloseable {
         && IntStream.range(index.start(shard), index.start(shard + 1))
             .filter(masked.deletions()::contains)
             .anyMatch(doc -> catalog.versionOf(masked.file().document(doc).key()).takenDown());
+  }
+
+  private boolean hasRoutingOfTakenDown(Catalog catalog, MaskedSource masked, int shard) {
+    SegmentFile file = masked.file();
+    return !masked.hasIndex()
+        && routedShards
+            .computeIfAbsent(file, _ -> file.shards().filter(each -> routedIn(file, each).next() != null))
+            .contains(shard)
+        && routedIn(file, shard).filter(delete -> catalog.versionOf(delete.key()).takenDown()).next() != null;
+  }
+
+  private static VersionCursor routedIn(SegmentFile tombstones, int shard) {
+    return tombstones
+        .cursor(Listing.ALL, new VersionKey(shard, new byte[0]))
+        .within(shard)
+        .filter(delete -> delete.version().routing() != null);
   }
 
   /** Old files stay while the manifest names them, and while a search or an export reads them. */

@@ -108,7 +108,7 @@ final class ManualIndex implements AutoCloseable {
   }
 
   Rewrite write(List<MaskedSource> sources, List<Rewrite.Part> parts) throws IOException {
-    return Rewrite.write(sources, parts, files, _ -> {});
+    return Rewrite.write(sources, parts, files, _ -> false, _ -> {});
   }
 
   List<MaskedSource> segments() {
