@@ -13,7 +13,7 @@ A receipt is shown as it is if it names every member, and every deleted member t
 
 A shard that was purged once, and is suspected only because a node started on an old or damaged disk, reopens nothing: that disk is a copy, which erasure does not cover. The catalog's `Remains` tell the two apart. If those may have overflowed, every suspect counts.
 
-A lineage that has only ever had one index writes no note, so plain takedowns cost what they did.
+A lineage whose one index has never changed writes no note.
 
 **What still goes back to null.** A join, until the newcomer has erased, since it may really have the text. And receipts that 0.6 closed, which have no note, behave as they did there. To spare a join that of ids which the newcomer never had was not built: a put that got a 500 may be on one replica, where a majority's read does not see it.
 

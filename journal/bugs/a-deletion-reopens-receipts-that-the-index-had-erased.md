@@ -9,6 +9,6 @@ While one is away, that lasts. No receipt says `erased` too early, and the first
 
 **Fix.** A closed receipt [names the shards that it speaks for](../stored-erasure.md), and is shown as it is while those cover the lineage.
 
-**Cost.** Some 20 bytes in each receipt of a lineage that has had several indices. After a join, the earlier members' receipts are written once more.
+**Cost.** Some 20 bytes in each receipt of a lineage that has ever changed. After a join, the earlier members' receipts are written once more.
 
 **Tests.** `ErasureAmongIndicesTest.aReceiptThatEveryMemberHadErasedStaysSoWhenOneIsDeleted`, which was expected to fail, and the two that follow it.

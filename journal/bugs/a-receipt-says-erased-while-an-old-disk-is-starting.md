@@ -15,7 +15,7 @@ It reads the status before the former holders, so no start falls between the two
 | Suspect each node as soon as it joins. | Every restart would [reopen receipts](a-restart-reopens-receipts-after-an-index-was-deleted.md) again. |
 | Go on waiting if the node dies before its `Boot`. | Only the controllers' memory would have that wait, so `override wiped` could not end it. |
 
-**Limit.** Nothing can know of an old disk until its node is heard from, and a status may be a second old. A node that falls silent before its `Boot` counts as one that was never started.
+**Limit.** Nothing can know of an old disk until its node is heard from, and a status may be a second old. A node that falls silent before its `Boot` [is now waited for too](a-receipt-says-erased-once-a-node-that-is-starting-on-an-old-disk-pauses.md).
 A receipt that was closed before the disk was put back keeps its time: that disk was a copy, which erasure does not cover.
 
 **Cost.** Receipts of shards that a node once held wait for its start. A round fetches the status again, once a second at most. The status has one more optional component.

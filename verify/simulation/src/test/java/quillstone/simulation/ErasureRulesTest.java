@@ -17,6 +17,7 @@ import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ import quillstone.control.Operator;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
+import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Key;
 import quillstone.model.document.Requester;
@@ -155,6 +157,20 @@ class ErasureRulesTest {
   }
 
   @Test
+  void noFileKeepsTheRouting() {
+    byte[] routing = "aardvark".getBytes(StandardCharsets.UTF_8);
+    s.route();
+    s.acknowledge(s.put().withRouting("aardvark"));
+    assertThat(s.drive(A).anyFileHas(routing)).isTrue();
+
+    s.acknowledge(s.takedown());
+    s.await(() -> watch.saysErased(KEY));
+
+    assertThat(s.drive(A).files()).anyMatch(file -> file.name().startsWith("log/history-"));
+    assertThat(s.drive(A).anyFileHas(routing)).isFalse();
+  }
+
+  @Test
   void aFormerHolderThatHasPurgedItsDiskMayBeAway() {
     s.acknowledge(s.put());
     var _ = s.world.await(operator().drain(C, true));
@@ -202,6 +218,28 @@ class ErasureRulesTest {
 
     assertItWaits();
     s.drive(C).setStalled(false);
+  }
+
+  @Test
+  void andIfItThenFallsSilentUntilItsDiskIsWiped() {
+    s.acknowledge(s.put());
+    s.world.runFor(SECONDS);
+    Drive.Snapshot old = s.drive(C).snapshot();
+    var _ = s.world.await(operator().drain(C, true));
+    s.await(() -> !s.group().concerns(C) && !isFormerHolder(C));
+    s.crash(C);
+    s.drive(C).restore(old);
+    var _ = s.fabric.drop(Script.any(ShardCommand.Boot.class));
+    s.cluster.start(C);
+    s.world.runFor(2 * SECONDS);
+    s.crash(C);
+
+    s.acknowledge(s.takedown());
+
+    assertItWaits();
+    s.drive(C).wipe();
+    assertThat(s.world.await(operator().declareWiped(C))).isEqualTo(SHARD);
+    s.await(() -> watch.saysErased(KEY));
   }
 
   @Test

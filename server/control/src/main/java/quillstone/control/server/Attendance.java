@@ -2,6 +2,7 @@ package quillstone.control.server;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 
 /**
@@ -53,6 +55,12 @@ public final class Attendance {
     final long failingSinceRoll;
 
     Position known;
+
+    /** The groups' revision at the roll call before this heartbeat. */
+    long revision;
+
+    /** Whether the ledger has made up for its falling silent before it had a boot number. */
+    boolean suspected;
 
     /** Where this controller stood at this heartbeat, and at the one before. */
     final Position heardAt;
@@ -94,6 +102,7 @@ public final class Attendance {
   private final ControlSettings settings;
   private final Map<NodeId, Attendee> attendees = new TreeMap<>();
   private long roll;
+  private long revision;
   private long listeningSinceRoll;
 
   public Attendance(ControlSettings settings) {
@@ -101,18 +110,51 @@ public final class Attendance {
   }
 
   public void heard(Request.Heartbeat heartbeat, Position position) {
-    attendees.compute(
-        heartbeat.member().id(), (_, earlier) -> new Attendee(heartbeat, roll, position, earlier));
+    NodeId node = heartbeat.member().id();
+    var attendee = new Attendee(heartbeat, roll, position, attendees.get(node));
+    attendee.revision = revision;
+    attendees.put(node, attendee);
+  }
+
+  /**
+   * The shards that a data node once purged, while it may have started on a disk from before and
+   * the ledger does not say so. A process has a boot number only once the ledger knows its disk.
+   */
+  @Nullable ShardSet unexaminedAt(NodeId node, ShardLedger ledger) {
+    Attendee attendee = attendees.get(node);
+    boolean starting = attendee != null && attendee.boot == 0 && attendee.member.has(Role.DATA);
+    return attendee != null && starting && (isAlive(attendee) || (!attendee.suspected && !ledger.hasStartedSince(node, attendee.revision + 1)))
+        ? ledger.purgedBy(node)
+        : null;
+  }
+
+  /** The nodes that fell silent as they started, and that the ledger has yet to suspect. */
+  List<NodeId> silencedWhileStarting(ShardLedger ledger) {
+    var nodes = new ArrayList<NodeId>();
+    attendees.forEach(
+        (node, attendee) -> {
+          ShardSet purged = isAlive(attendee) ? null : unexaminedAt(node, ledger);
+          if (purged != null) {
+            ShardSet held = ledger.groups().holders(purged).getOrDefault(node, ShardSet.EMPTY);
+            attendee.suspected = ledger.formerHolders().shardsOf(node).union(held).containsAll(purged);
+            if (!attendee.suspected) {
+              nodes.add(node);
+            }
+          }
+        });
+    return nodes;
   }
 
   /** Call it once a heartbeat period. It forgets silent nodes that the ledger does not list. */
   public void callRoll(@Nullable Ledger ledger) {
     roll++;
     listeningSinceRoll = ledger == null ? roll : listeningSinceRoll;
+    revision = ledger == null ? 0 : ledger.groups().revision();
+    List<NodeId> unexamined = ledger == null ? List.of() : silencedWhileStarting(ledger.shards());
     attendees
         .values()
         .removeIf(
-            a -> !isAlive(a) && (ledger == null || !ledger.roster().containsKey(a.member.id())));
+            a -> !isAlive(a) && !unexamined.contains(a.member.id()) && (ledger == null || !ledger.roster().containsKey(a.member.id())));
   }
 
   /** In order of name. */

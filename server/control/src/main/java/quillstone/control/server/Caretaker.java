@@ -239,6 +239,9 @@ public final class Caretaker {
     if (!shards.formerHolders().isKnown()) {
       propose.accept(TRACK_HOLDERS);
     }
+    for (NodeId node : attendance.silencedWhileStarting(shards)) {
+      propose.accept(new Command.OnShards(new ShardCommand.Suspect(node)));
+    }
     // All in one command, or the log would take an entry and an fsync for every few nodes.
     Map<NodeId, LogPosition> logEnds = attendance.unrecordedLogEnds(shards);
     if (!logEnds.isEmpty()) {

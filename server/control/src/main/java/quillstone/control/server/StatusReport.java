@@ -83,7 +83,7 @@ public final class StatusReport {
                     describe(
                         e,
                         replicas.getOrDefault(e.member().id(), ReplicaReport.NONE),
-                        unexaminedAt(e.member().id(), ledger),
+                        attendance.unexaminedAt(e.member().id(), ledger.shards()),
                         moves.get(e.member().id())))
             .toList();
     var all = new ArrayList<>(waits);
@@ -291,13 +291,6 @@ public final class StatusReport {
       sentences.add(moving + " replicas are moving");
     }
     return sentences;
-  }
-
-  /** A process has a boot number only once the ledger knows what its disk may have. */
-  private @Nullable ShardSet unexaminedAt(NodeId node, Ledger ledger) {
-    Attendee attendee = attendance.of(node);
-    boolean starting = attendee != null && attendee.boot == 0 && attendee.member.has(Role.DATA);
-    return starting && attendance.isAlive(node) ? ledger.shards().purgedBy(node) : null;
   }
 
   private NodeStatus describe(
