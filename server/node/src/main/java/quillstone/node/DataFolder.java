@@ -85,7 +85,11 @@ public final class DataFolder implements AutoCloseable {
   private List<Path> smallFiles() {
     var files =
         new ArrayList<>(
-            List.of(root.resolve(OWNER), root.resolve(NUMBER), root.resolve(SPARE_NUMBER), MemoryFile.in(membership())));
+            List.of(
+                root.resolve(OWNER),
+                root.resolve(NUMBER),
+                root.resolve(SPARE_NUMBER),
+                MemoryFile.in(membership())));
     files.addAll(ControllerFiles.smallOnesIn(raft()));
     return files;
   }

@@ -28,7 +28,6 @@ import quillstone.control.Operator;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
-import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Key;
 import quillstone.model.document.Requester;

@@ -75,8 +75,7 @@ class RivalTakedownsTest {
     var first = takeDown(X, "old");
     var second = takeDown(Y, "new");
 
-    assertThat(List.of(receiptOf(second), held("old"), held("new")))
-        .containsOnly(receiptOf(first));
+    assertThat(List.of(receiptOf(second), held("old"), held("new"))).containsOnly(receiptOf(first));
   }
 
   @Test

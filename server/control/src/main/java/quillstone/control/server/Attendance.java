@@ -123,7 +123,10 @@ public final class Attendance {
   @Nullable ShardSet unexaminedAt(NodeId node, ShardLedger ledger) {
     Attendee attendee = attendees.get(node);
     boolean starting = attendee != null && attendee.boot == 0 && attendee.member.has(Role.DATA);
-    return attendee != null && starting && (isAlive(attendee) || (!attendee.suspected && !ledger.hasStartedSince(node, attendee.revision + 1)))
+    return attendee != null
+            && starting
+            && (isAlive(attendee)
+                || (!attendee.suspected && !ledger.hasStartedSince(node, attendee.revision + 1)))
         ? ledger.purgedBy(node)
         : null;
   }
@@ -136,7 +139,8 @@ public final class Attendance {
           ShardSet purged = isAlive(attendee) ? null : unexaminedAt(node, ledger);
           if (purged != null) {
             ShardSet held = ledger.groups().holders(purged).getOrDefault(node, ShardSet.EMPTY);
-            attendee.suspected = ledger.formerHolders().shardsOf(node).union(held).containsAll(purged);
+            attendee.suspected =
+                ledger.formerHolders().shardsOf(node).union(held).containsAll(purged);
             if (!attendee.suspected) {
               nodes.add(node);
             }
@@ -154,7 +158,10 @@ public final class Attendance {
     attendees
         .values()
         .removeIf(
-            a -> !isAlive(a) && !unexamined.contains(a.member.id()) && (ledger == null || !ledger.roster().containsKey(a.member.id())));
+            a ->
+                !isAlive(a)
+                    && !unexamined.contains(a.member.id())
+                    && (ledger == null || !ledger.roster().containsKey(a.member.id())));
   }
 
   /** In order of name. */

@@ -36,7 +36,9 @@ public record Write(
     }
     if (condition != null
         && (restored
-            || (action == Action.TAKEDOWN && !(condition instanceof Condition.Unchanged || condition instanceof Condition.Stands))
+            || (action == Action.TAKEDOWN
+                && !(condition instanceof Condition.Unchanged
+                    || condition instanceof Condition.Stands))
             || (!(condition instanceof Condition.Copies)
                 && (condition instanceof Condition.NotNewer) != (externalVersion != 0)))) {
       throw new IllegalArgumentException("this write cannot have the condition " + condition);

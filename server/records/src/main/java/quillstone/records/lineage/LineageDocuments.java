@@ -163,7 +163,8 @@ public record LineageDocuments(
           theirs.put(collection.id(), requireNonNull(takedownAt(place)));
           RivalReceipts.replacements(heirs, theirs)
               .forEach(
-                  (member, write) -> writes.computeIfAbsent(member, _ -> new ArrayList<>()).add(write));
+                  (member, write) ->
+                      writes.computeIfAbsent(member, _ -> new ArrayList<>()).add(write));
         }
       }
       return writes;
@@ -182,7 +183,9 @@ public record LineageDocuments(
                 (_, theirs) -> {
                   for (int i = 0; i < writes.size(); i++) {
                     noteReplaced(
-                        each.getKey(), requireNonNull(placesById.get(writes.get(i).id())), theirs.get(i));
+                        each.getKey(),
+                        requireNonNull(placesById.get(writes.get(i).id())),
+                        theirs.get(i));
                   }
                 });
       }

@@ -40,7 +40,8 @@ final class RivalReceipts {
     if (!members.stream().allMatch(member -> isRecent(held, member))) {
       return writes;
     }
-    List<Change> all = members.stream().map(member -> requireNonNull(held.get(member.id()))).toList();
+    List<Change> all =
+        members.stream().map(member -> requireNonNull(held.get(member.id()))).toList();
     if (all.stream().allMatch(each -> Arrays.equals(each.body(), all.getFirst().body()))) {
       return writes;
     }

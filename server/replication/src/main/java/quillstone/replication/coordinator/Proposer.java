@@ -37,8 +37,8 @@ import quillstone.replication.message.Request.Renewal;
  * decided one.
  *
  * <p>A takedown takes a ballot so that only one of several receipts is ever acknowledged. If it
- * gets none at once, it stores a <em>stopgap</em> meanwhile, which removes the document and is below
- * every other takedown.
+ * gets none at once, it stores a <em>stopgap</em> meanwhile, which removes the document and is
+ * below every other takedown.
  */
 final class Proposer {
   /** A plain write as it was first sent, and the version that it had read. */
@@ -472,7 +472,8 @@ final class Proposer {
   /** Stores a version again, unchanged, above every rival that it may have. */
   private void rewrite(Change held, Stamp ballot, Reading reading, Consumer<Change> then) {
     Version again = reading.version().rewrittenUnder(ballot);
-    Version raised = operation.isByBallot() && !again.takenDown() ? again.bornAt(again.birth()) : again;
+    Version raised =
+        operation.isByBallot() && !again.takenDown() ? again.bornAt(again.birth()) : again;
     if (isCleared(reading)
         && held.version().equals(reading.version())
         && raised.isAbove(held.version())) {

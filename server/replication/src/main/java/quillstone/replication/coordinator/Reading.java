@@ -45,7 +45,8 @@ record Reading(
 
   /**
    * A version from before its collection was routed has rivals in two contests, and replicas judge
-   * it in one. So it must be known to be decided, or else be stored again. A takedown's only rivals are takedowns, which have one contest.
+   * it in one. So it must be known to be decided, or else be stored again. A takedown's only rivals
+   * are takedowns, which have one contest.
    */
   boolean isConfirmable(Version version) {
     return !routed || version.isByBallot() || version.takenDown();

@@ -5,7 +5,10 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.wire.Codec;
 
-/** Heads as bytes, which take a quarter of the memory and are sent on as they are. They have no routings, so erasure need not visit them. */
+/**
+ * Heads as bytes, which take a quarter of the memory and are sent on as they are. They have no
+ * routings, so erasure need not visit them.
+ */
 public record PackedHeads(int count, byte[] bytes) {
   private record Heads(List<Head> list) {}
 

@@ -261,13 +261,16 @@ public final class Replica implements Prover {
     return log.hasScraps() ? null : replayed.union(outside.store().traces());
   }
 
-  /** A log that is lost cannot say, so then it may be any copy of a shard that has had an override. */
+  /**
+   * A log that is lost cannot say, so then it may be any copy of a shard that has had an override.
+   */
   private @Nullable ShardSet perhapsLeftOut(Opened log, Groups groups) {
     if (!log.end().equals(LogPosition.START)) {
       return log.knowledge().leftOut();
     }
     ShardSet shards =
-        ShardSet.unionOf(groups.list(), group -> group.epoch() > 0 ? group.shards() : ShardSet.EMPTY)
+        ShardSet.unionOf(
+                groups.list(), group -> group.epoch() > 0 ? group.shards() : ShardSet.EMPTY)
             .intersect(outside.store().shards().union(outside.store().withDamagedFiles()));
     return shards.isEmpty() ? null : shards;
   }

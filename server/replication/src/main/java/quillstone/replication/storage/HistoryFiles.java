@@ -256,7 +256,10 @@ final class HistoryFiles {
       } else if (WITH_ROUTINGS.matcher(file.name()).matches()) {
         var deleted = new CompletableFuture<Void>();
         Retry.untilDone(
-            loop, "deleting " + file.name(), () -> disk.delete(file.name()), () -> deleted.complete(null));
+            loop,
+            "deleting " + file.name(),
+            () -> disk.delete(file.name()),
+            () -> deleted.complete(null));
         read = read.thenCompose(_ -> deleted);
       }
     }

@@ -67,7 +67,11 @@ public final class Rewrite {
    * @param isTakenDown the ids whose deletes are to lose their routings
    */
   public static Rewrite write(
-      List<MaskedSource> sources, List<Part> parts, SegmentFiles folder, Predicate<VersionKey> isTakenDown, LongConsumer onWritten)
+      List<MaskedSource> sources,
+      List<Part> parts,
+      SegmentFiles folder,
+      Predicate<VersionKey> isTakenDown,
+      LongConsumer onWritten)
       throws IOException {
     var rewrite = new Rewrite(sources, isTakenDown);
     try {
@@ -161,22 +165,24 @@ public final class Rewrite {
   private VersionCursor tombstones(Listing listing) {
     // An open takedown is kept only if no source has closed it.
     Listing read = listing == Listing.OPEN_TAKEDOWNS ? Listing.TAKEDOWNS : listing;
-    VersionCursor kept = VersionCursor.greatest(
-            sources.stream()
-                .filter(masked -> !masked.isFile() || !masked.hasIndex())
-                .map(
-                    masked ->
-                        masked
-                            .source()
-                            .cursor(read, FIRST_KEY)
-                            .filter(version -> !version.isDocument() && masked.shows(version)))
-                .toList())
-        .filter(version -> listing.includes(version.version()));
+    VersionCursor kept =
+        VersionCursor.greatest(
+                sources.stream()
+                    .filter(masked -> !masked.isFile() || !masked.hasIndex())
+                    .map(
+                        masked ->
+                            masked
+                                .source()
+                                .cursor(read, FIRST_KEY)
+                                .filter(version -> !version.isDocument() && masked.shows(version)))
+                    .toList())
+            .filter(version -> listing.includes(version.version()));
     return () -> {
       StoredVersion next = kept.next();
       return next == null || next.version().routing() == null || !isTakenDown.test(next.key())
           ? next
-          : new StoredVersion(next.key(), next.version().withoutRouting(), next.doc(), next.content());
+          : new StoredVersion(
+              next.key(), next.version().withoutRouting(), next.doc(), next.content());
     };
   }
 }

@@ -485,13 +485,15 @@ public final class Merger implements AutoCloseable {
 
   private boolean isTakenDown(VersionKey key) {
     try (var snapshot = state.pin()) {
-      return snapshot.catalog().held().contains(key.shard()) && snapshot.catalog().versionOf(key).takenDown();
+      return snapshot.catalog().held().contains(key.shard())
+          && snapshot.catalog().versionOf(key).takenDown();
     }
   }
 
   private Rewrite rewrite(List<MaskedSource> sources, LongConsumer onWritten) throws IOException {
     try {
-      return Rewrite.write(sources, partsOf(sources, files.folder().space()), files, this::isTakenDown, onWritten);
+      return Rewrite.write(
+          sources, partsOf(sources, files.folder().space()), files, this::isTakenDown, onWritten);
     } catch (CorruptSectionException | IOException | UncheckedIOException e) {
       verify(sources);
       throw e;

@@ -31,8 +31,8 @@ import quillstone.store.state.MaskedSource;
 
 /**
  * Takes the versions of taken-down ids, and all of dropped shards, off the disk. It starts from the
- * dead documents, and from the deletes that have routings, so it never lists a shard's takedowns. One pass runs at a time, and takes more
- * threads than one only if it would otherwise be late.
+ * dead documents, and from the deletes that have routings, so it never lists a shard's takedowns.
+ * One pass runs at a time, and takes more threads than one only if it would otherwise be late.
  */
 public final class SegmentEraser implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentEraser.class);
@@ -73,7 +73,11 @@ public final class SegmentEraser implements AutoCloseable {
   public long neededBytes() {
     long largest =
         state.peek().maskedFiles().stream()
-            .filter(masked -> masked.hasIndex() || masked.deadSinceMillis() != 0 || !routedShards.getOrDefault(masked.file(), ShardSet.EMPTY).isEmpty())
+            .filter(
+                masked ->
+                    masked.hasIndex()
+                        || masked.deadSinceMillis() != 0
+                        || !routedShards.getOrDefault(masked.file(), ShardSet.EMPTY).isEmpty())
             .mapToLong(MergeRoom::keptBytes)
             .max()
             .orElse(0);
@@ -217,9 +221,13 @@ public final class SegmentEraser implements AutoCloseable {
     SegmentFile file = masked.file();
     return !masked.hasIndex()
         && routedShards
-            .computeIfAbsent(file, _ -> file.shards().filter(each -> routedIn(file, each).next() != null))
+            .computeIfAbsent(
+                file, _ -> file.shards().filter(each -> routedIn(file, each).next() != null))
             .contains(shard)
-        && routedIn(file, shard).filter(delete -> catalog.versionOf(delete.key()).takenDown()).next() != null;
+        && routedIn(file, shard)
+                .filter(delete -> catalog.versionOf(delete.key()).takenDown())
+                .next()
+            != null;
   }
 
   private static VersionCursor routedIn(SegmentFile tombstones, int shard) {

@@ -376,7 +376,11 @@ final class History {
   private void checkReceipts() {
     long receipts =
         attempts.stream()
-            .map(attempt -> attempt.outcome instanceof Outcome.Written done ? done.head().version() : Version.NONE)
+            .map(
+                attempt ->
+                    attempt.outcome instanceof Outcome.Written done
+                        ? done.head().version()
+                        : Version.NONE)
             .filter(version -> version.takenDown() && version.external() == 0)
             .mapToLong(Version::writeId)
             .distinct()
