@@ -6,7 +6,7 @@
 
 **Cause.** The terms of the last word were taken as alternatives, though they follow each other. An unfinished word meets no rule of synonyms, and so stayed one term.
 
-**Fix.** `TypedTerms` requires all those terms. Where a field has an analyzer of its own, it also looks for the parts of an abbreviation in a row.
+**Fix.** `TypedTerms` requires all those terms. Where a field has synonyms, it also looks for the parts of an abbreviation in a row. `pro-an*` found every "pro" where "an" is a stop word, and now needs a word that starts so.
 
 **Test.** `SearchBoxTest.aTruncatedCitationNeedsAllItsParts` and `ConnectorsTest.aTruncatedSideNeedsAllItsTerms`.
 

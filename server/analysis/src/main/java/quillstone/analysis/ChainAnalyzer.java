@@ -138,6 +138,11 @@ public final class ChainAnalyzer extends Analyzer {
     return filters.stream().anyMatch(filter -> filter.kind() == Kind.STACKING);
   }
 
+  /** Whether it may put other words for a word, as synonyms do. */
+  public boolean rewords() {
+    return stacks() || filters.stream().anyMatch(filter -> filter.kind() == Kind.REWORDING);
+  }
+
   /** This one without the filter {@code unique}, or else null. */
   @Nullable ChainAnalyzer keepingRepeats() {
     var others = filters.stream().filter(filter -> !filter.equals(UniqueTerms.PART)).toList();

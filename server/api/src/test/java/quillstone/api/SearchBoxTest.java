@@ -465,6 +465,9 @@ class SearchBoxTest {
           claim -§ 1985 => h
           claim -§§ ¶ 198* => ``
           claim % § 1985 => h
+          pension OR © 1985 => n t
+          claim -© 1985 => h m p
+          pension OR 😀 1985 => ``
           claim -§ (1985 OR pension) => h
           claim -§ "1985" => h
           1985 § OR pension => m p n t
@@ -549,6 +552,18 @@ class SearchBoxTest {
       for (String typed : List.of("東京都*", "f:東京都*", "東京都知!", "東京*事", "\"東京都!\"")) {
         assertThat(index.hits(withConnectors(typed))).as(typed).containsExactly(0);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"english", "german", "stop"})
+  void aPrefixFindsOnlyWordsThatStartSo(String analyzer) throws IOException {
+    try (var index =
+        new MappedIndex(
+            "", "'type':'text','analyzer':'" + analyzer + "'", "pro-anxiety", "pro trust")) {
+      assertThat(index.hits(withConnectors("pro-an*"))).containsExactly(0);
+      assertThat(index.hits(withConnectors("\"pro-an!\""))).containsExactly(0);
+      assertThat(index.hits(withConnectors("pro.tr?st"))).isEmpty();
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.ChainAnalyzer;
 import quillstone.analysis.FoldingAnalyzer;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
@@ -29,6 +30,8 @@ record TypedTerms(Context context, Field field) {
   private static final Pattern PATTERN_WORD = pattern("[\\w*?]++(?:[.:'’][\\w*?]++)*+");
 
   private static final Pattern WILDCARDS = pattern("[*?]++");
+
+  private static final Pattern LAST_WORD = pattern("(?<!\\w)\\p{L}++$");
 
   /** Parts that full stops join, none of which is wildcards alone. */
   private static final Pattern ABBREVIATION =
@@ -64,14 +67,12 @@ record TypedTerms(Context context, Field field) {
   }
 
   /**
-   * Where the part of a prefix starts that may go on. If the field's terms overlap, as pairs of
-   * characters do, there is none: a longer word has all the terms of its start.
+   * Where the part of a prefix starts that may go on, though it be a stop word so far. If the
+   * field's terms overlap, as pairs of characters do, there is none: a longer word has all the
+   * terms of its start.
    */
   int openFrom(String text) {
     int start = Analyzers.lastWordStart(field, text);
-    if (start == 0) {
-      return 0;
-    }
     try (TokenStream stream = Analyzers.ofQueries(field).tokenStream("", text)) {
       var offsets = stream.addAttribute(OffsetAttribute.class);
       int firstEnd = Integer.MAX_VALUE;
@@ -84,6 +85,10 @@ record TypedTerms(Context context, Field field) {
         }
       }
       stream.end();
+      Matcher dropped = LAST_WORD.matcher(text).useTransparentBounds(true);
+      if (dropped.region(Math.min(lastEnd, text.length()), text.length()).find()) {
+        return dropped.start();
+      }
       return firstEnd < lastEnd ? text.length() : start;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -123,11 +128,11 @@ record TypedTerms(Context context, Field field) {
   }
 
   /**
-   * The parts of {@code F.Sup*} in a row. An analyzer of the user's may index "F.Supp" as two terms
-   * by a rule that the unfinished word does not meet.
+   * The parts of {@code F.Sup*} in a row. Synonyms may index "F.Supp" as two terms by a rule that
+   * the unfinished word does not meet.
    */
   private @Nullable Query inParts(String pattern) {
-    if (field.analyzer() == null
+    if (!(Analyzers.of(field) instanceof ChainAnalyzer chain && chain.rewords())
         || field.distinctTerms()
         || !ABBREVIATION.matcher(pattern).matches()) {
       return null;

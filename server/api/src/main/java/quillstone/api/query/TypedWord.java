@@ -55,12 +55,14 @@ sealed interface TypedWord {
     return Grammar.LETTER_OR_DIGIT.matcher(text).find();
   }
 
-  /** Whether it is punctuation or symbols alone, like {@code §}. An emoji is a word. */
+  /**
+   * Whether it is punctuation or symbols alone, like {@code §} or {@code ©}. An emoji is a word.
+   */
   static boolean isSigns(String word, boolean inField) {
     return !word.equals("*")
         && !hasLetterOrDigit(word)
         && word.codePoints().noneMatch(Character::isEmojiPresentation)
-        && word.codePoints().noneMatch(Character::isExtendedPictographic)
+        && word.indexOf(Grammar.AS_EMOJI) < 0
         && of(word, inField) instanceof Plain;
   }
 
@@ -89,6 +91,8 @@ sealed interface TypedWord {
   final class Grammar {
     private static final String SIGNS = AFTER_OPERATOR + "*+";
     private static final String HAS_WORD = "(?=[^~]*?[\\p{L}\\p{N}])";
+
+    private static final char AS_EMOJI = '\uFE0F';
 
     private static final Pattern LETTER_OR_DIGIT = pattern("[\\p{L}\\p{N}]");
     private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
