@@ -57,6 +57,11 @@
       <artifactId>apache5-client</artifactId>
       <version>${awssdk.version}</version>
     </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

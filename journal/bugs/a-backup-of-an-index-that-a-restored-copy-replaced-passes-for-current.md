@@ -14,3 +14,5 @@ An edge was not tried: a restore gives every document a new version, so no catch
 **Limit.** A drill in another cluster knows nothing of the real one's names.
 
 **Tests.** `RestoredCopiesTest`, and `RestoredRelativesTest.anIndexThatARestoredCopyHasReplacedGetsItsAliasBackByNoWay`.
+
+**Still open.** `RestoredCopiesTest.soDoesADrillsCopyInAnotherCluster` shows that such a drill's backup names no alias whose writes it may lack, and is expected to fail. No fix was tried.

@@ -11,3 +11,5 @@ A lead of the fixer of the commands, a model, shown by the next one, a model, wi
 **Cost.** The `mapping.json` of such an earlier backup is still refused, with that message. Accepting it would also index the fields of any disabled object that lists some.
 
 **Test.** `MappingJsonTest.readsBackAPathThatIsDisabledAndHasFields`.
+
+**Still open.** A disabled object's `properties` are now accepted and ignored, so that earlier file is read without the field. `readsItAsAnEarlyReleasesBackupHasIt` shows that, and is expected to fail. What `restore` then says was not tried.

@@ -11,3 +11,5 @@ Case: `proxy-pages-and-false-503`. A lead from testers, models, shown by the dev
 **Cost.** A request with less than about 110 ms gets 429 even if the majority is really gone, and so does a read that loses it after the survey. Both are refusals. Replicas that are too busy to answer a survey for 100 ms still look like absent ones.
 
 **Test.** `SlowAnswersTest`.
+
+**Still open.** `norIsOneWhoseReplicasAllAnswerAfterItsTimeout` shows those slow replicas, and is expected to fail.

@@ -11,3 +11,5 @@
 **Limit.** The check before an implied join still begins again at each new revision. It only reads, and so is several times shorter.
 
 **Tests.** `LongJoinTest`, which failed first, and `FinishedTakedownsTest.walksThatAreBrokenOffAddUp`.
+
+**Still open.** A change of aliases is now refused once five of its checks have been overtaken. `LongJoinTest.anAliasMovesThoughItsIndexKeepsChanging` shows one of them, and is expected to fail.

@@ -9,3 +9,5 @@
 **Cost.** A gzipped search passes through one more thread. While all four of those are busy, it is held to the default timeout. A long write that names no `timeout` still has no timer while it waits for a worker.
 
 **Tests.** `LanesTest.aSearchWaitsForAWorkerOnlyWithinTheTimeoutThatCounts`, `aGzippedSearchWhoseBodyAsksForMoreTimeWaitsForAWorker` and `aWriteWaitsForAWorkerOnlyWithinItsTimeout`, and `TimeoutScanTest`.
+
+**Still open.** `LanesTest.soDoesOneWithTheDefaultTimeout` shows the write with no timer, and is expected to fail.

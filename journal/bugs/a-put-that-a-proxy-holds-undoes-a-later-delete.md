@@ -1,6 +1,6 @@
 # A put that a proxy holds undoes a later delete (no fix is possible)
 
-**A limit, and no fault:** a request with no reply is concurrent with all that follows. **Found by** the developer of the HTTP fixes, a model, as a lead, and shown on three real nodes behind HAProxy 2.6 with `maxconn 1` on the server line. A put waited in HAProxy's queue, its client gave up after 3 s and deleted the id at another node, and when the queue moved the document came back. With `option abortonclose` it did not.
+**Open.** A request with no reply is concurrent with all that follows. **Found by** the developer of the HTTP fixes, a model, as a lead, and shown on three real nodes behind HAProxy 2.6 with `maxconn 1` on the server line. A put waited in HAProxy's queue, its client gave up after 3 s and deleted the id at another node, and when the queue moved the document came back. With `option abortonclose` it did not.
 
 **Cause.** HAProxy sends a queued request on although its client has closed, and keeps the node's side open. The node gets the same bytes, at the same times, as from a client that has just sent the put and is waiting.
 
@@ -25,4 +25,5 @@
 **Two parts claim too much.** A client can protect its own puts from this proxy with `Expect: 100-continue`, which the manual now says. The Java client does not send it: that costs each put a round trip, and helps neither a delete nor behind a proxy that answers it itself.
 And probing every bulk is possible, so that is declined for its cost, and because a proxy that reads the whole answer first would pass the probe.
 
-**Test.** `HangUpTest.aPutThatAProxyHeldCannotUndoADeleteIfItNamesWhatItReplaces` shows that `if_seq_no` protects. It replaces one that demanded the same of a plain put, which nothing can pass.
+**Tests.** `HangUpTest.aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete` shows it, and is expected to fail. The test beside it shows that `if_seq_no` protects. For a time that one stood alone, which hid that an acknowledged delete is lost.
+The same cause, a hang-up that has not reached the node, holds [behind nginx](a-put-abandoned-behind-nginx-can-undo-a-write-that-follows-at-once.md) and for [a sender that pipelines](put-in-a-pipeline-that-filled-its-socket-looks-new-and-undoes-a-delete.md).

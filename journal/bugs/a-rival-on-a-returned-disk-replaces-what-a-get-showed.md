@@ -22,3 +22,5 @@ And it could [discard what an override had left out](a-returned-disk-is-discarde
 **Limit.** A disk whose log is also damaged or unreadable is not discarded, as it only seems to be that old.
 
 **Test.** `BallotRulesTest.aRivalOnADiskThatComesBackCannotReplaceWhatAGetShowed`.
+
+**Still open.** `norIfThatDisksLogIsDamaged`, beside that test, shows the limit and is expected to fail. No fix was tried.

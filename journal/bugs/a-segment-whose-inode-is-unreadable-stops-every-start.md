@@ -14,3 +14,5 @@ The manifest, the log and the small files cannot be replaced without their inode
 **Cost.** None.
 
 **Test.** `LostInodeTest`, which failed first.
+
+**Still open.** `itStartsWithoutItsManifestToo` shows the second limit, and is expected to fail.

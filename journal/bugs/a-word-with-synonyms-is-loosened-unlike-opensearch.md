@@ -11,3 +11,5 @@ Of the same tester's other leads, `word~1` with a decomposed accent and the unfo
 **Test.** `QueryTermsTest`.
 
 **Left.** With `stop` after the synonyms, `of car` with a minimum of 2 finds "car" here and nothing there.
+
+**Still open.** `aStopWordAfterSynonymsCountsTowardsTheMinimumAsInOpenSearch` shows that, and is expected to fail.

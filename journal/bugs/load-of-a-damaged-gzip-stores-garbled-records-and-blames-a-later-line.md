@@ -9,3 +9,5 @@
 **Fix.** `InputFile` unpacks a file to its end before it gives out any of it, for `takedown --file` and lists of receipts too. So a file is unpacked twice, and a pipe's is kept in a temporary file. Damage to a zstd file that was written without a checksum may still pass.
 
 **Test.** `JsonRecordsTest.noFlippedBitGivesAGarbledRecord`.
+
+**Still open.** `norInZstdWithNoChecksum` is expected to fail. Nothing in such a file tells of the damage, so only refusing all of them would pass it.

@@ -45,3 +45,5 @@ A third write or a `GET` may have rested on the write, or one of the majority ne
 A 500 is left for a creation and a write with `if_seq_no`, for a put whose id another routing may have taken, and for a versioned write that may still stand on top of its rivals. That one did not come first, so `updated` would be untrue of any order. We first kept the 500 for every versioned write, and the simulation's promise of service failed in seed 2285 of `SMALL`. Replicas now say whether a greater version has come.
 
 **Tests.** `OvertakenWritesTest`, and `OverlappingWritesTest.aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused`.
+
+**Still open.** Plain puts and deletes are now [always acknowledged](../routed-order.md). A write with an external version or a condition can still get that 500, and so can a put whose id another routing has taken meanwhile. `OverlappingWritesTest.andIsToldThatItWasRefused` shows the last, and is expected to fail.

@@ -15,3 +15,5 @@ Every acknowledged put was there afterwards, and no item of a bulk failed.
 **Cause, as read.** With no controllers there is no mark, so a write needs all three replicas. A replica indexes puts in the order of its log, and the load's share of that queue takes the starved one over 2 s. A bulk waits for as long as there is progress, and a takedown overtakes. The 500 is true: two replicas have the put.
 
 **Not built.** Small puts could overtake as removals do. That would put a second order into the path of every put, for a case that takes three faults and a load. Answering on two replicas would break promise 2.
+
+**Still open.** `BulkLoadTest.withoutControllersASmallPutPassesALoadAtASlowReplica` shows it with a slow disk, and is expected to fail.

@@ -392,16 +392,38 @@ class HangUpTest {
     return served.client.read().status();
   }
 
-  /** The proxy has the whole put when its client hangs up, and passes it on only later. */
+  @Test
+  @KnownBug("a-put-that-a-proxy-holds-undoes-a-later-delete")
+  void aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete() throws IOException {
+    try (var served = Served.ready()) {
+      served.client.call("PUT /archive/_doc/1", "{}");
+
+      putThroughAProxyThatHoldsItPastADelete(served, "");
+
+      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
+    }
+  }
+
   @Test
   void aPutThatAProxyHeldCannotUndoADeleteIfItNamesWhatItReplaces() throws IOException {
-    try (var served = Served.ready();
-        var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        var upstream = served.connect()) {
+    try (var served = Served.ready()) {
       var read = served.client.call("PUT /archive/_doc/1", "{}");
-      String put =
-          "PUT /archive/_doc/1?if_seq_no=%s&if_primary_term=%s HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"
+      String condition =
+          "?if_seq_no=%s&if_primary_term=%s"
               .formatted(read.at("/_seq_no"), read.at("/_primary_term"));
+
+      assertThat(putThroughAProxyThatHoldsItPastADelete(served, condition)).isEqualTo(409);
+      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
+    }
+  }
+
+  /** The proxy has the whole put when its client hangs up, and passes it on only later. */
+  private static int putThroughAProxyThatHoldsItPastADelete(Served served, String options)
+      throws IOException {
+    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var upstream = served.connect()) {
+      String put =
+          "PUT /archive/_doc/1%s HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}".formatted(options);
       try (var client = new Socket(proxy.getInetAddress(), proxy.getLocalPort())) {
         client.getOutputStream().write(put.getBytes(UTF_8));
       }
@@ -410,9 +432,7 @@ class HangUpTest {
       try (var queued = proxy.accept()) {
         upstream.write(queued.getInputStream().readAllBytes());
       }
-
-      assertThat(upstream.read().status()).isEqualTo(409);
-      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
+      return upstream.read().status();
     }
   }
 

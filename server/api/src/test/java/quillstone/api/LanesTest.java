@@ -31,6 +31,7 @@ import quillstone.http.Lane;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.store.SoleCollection;
+import quillstone.testkit.KnownBug;
 
 /** No kind of request waits behind another, for room or for a worker. */
 class LanesTest {
@@ -187,6 +188,25 @@ class LanesTest {
     unblock.complete(Response.acknowledged());
     awaitUntil(() -> served.running() == 0);
     assertThat(served.collection.size()).isOne();
+  }
+
+  /** The write that names a far longer timeout has its answer. */
+  @Test
+  @KnownBug("a-long-request-waits-for-a-worker-past-its-timeout")
+  void soDoesOneWithTheDefaultTimeout() throws IOException {
+    block(Lane.SMALL_WRITES);
+    var _ = served.loopThreadId();
+    int before = served.running();
+    RawClient plain = another();
+    plain.send("PUT /archive/_doc/plain", json(document(20_000)));
+    awaitUntil(() -> served.running() > before);
+    served.clock.advance(Duration.ofSeconds(30));
+
+    var _ =
+        served.callAndWait(
+            "PUT /archive/_doc/late?timeout=30s", document(20_000), Duration.ofSeconds(30));
+
+    assertThat(plain.hasInput()).as("answered after a minute").isTrue();
   }
 
   @Test

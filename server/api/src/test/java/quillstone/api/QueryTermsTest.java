@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.testkit.KnownBug;
 
 /** The terms that queries look for are spelled as their field's are. */
 class QueryTermsTest {
@@ -136,6 +137,20 @@ class QueryTermsTest {
     try (var index = new MappedIndex("", "'type':'text','analyzer':'folded'", "cafés")) {
       assertThat(index.hits("{'search_box':{'query':'cafe\\u0301~1'}}")).containsExactly(0);
       assertThat(index.hits("{'search_box':{'query':'f:cafe\\u0301~1'}}")).containsExactly(0);
+    }
+  }
+
+  @Test
+  @KnownBug("a-word-with-synonyms-is-loosened-unlike-opensearch")
+  void aStopWordAfterSynonymsCountsTowardsTheMinimumAsInOpenSearch() throws IOException {
+    try (var index =
+        new MappedIndex(
+            "'filter':{'s':{'type':'synonym_graph','synonyms':['car, auto']}},"
+                + "'analyzer':{'own':{'tokenizer':'standard','filter':['s','stop']}}",
+            "'type':'text','analyzer':'standard','search_analyzer':'own'",
+            "car")) {
+      assertThat(index.hits("{'match':{'f':{'query':'of car','minimum_should_match':2}}}"))
+          .isEmpty();
     }
   }
 

@@ -28,6 +28,8 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Protocol.Traffic;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.MemoryStore;
 
 /** A load waits at its coordinator, and nothing else waits for it. All times are simulated. */
@@ -287,6 +289,20 @@ class BulkLoadTest {
     long began = trio.world.nanos();
     assertThat(trio.world.await(load("d", 1_000))).hasOnlyElementsOfType(Outcome.Written.class);
     assertThat(trio.world.nanos() - began).isLessThan(TIMEOUT_NANOS);
+  }
+
+  /** A takedown in the put's place is acknowledged, since it overtakes the load. */
+  @Test
+  @KnownBug("puts-wait-behind-a-load-at-a-starved-replica-without-controllers")
+  void withoutControllersASmallPutPassesALoadAtASlowReplica() {
+    trio.controllers.setDown(true);
+    trio.drive(C).setLatency(Delay.fixed(200 * MILLIS));
+    for (int i = 0; i < 8; i++) {
+      var _ = trio.coordinator("y" + i).write(documents(i + "-", 1_000), PATIENTLY);
+    }
+    trio.world.runFor(SECONDS);
+
+    assertThat(trio.write(put("small", "text"))).isInstanceOf(Outcome.Written.class);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.TIMEOUT_NANOS;
 import static quillstone.replication.Trio.put;
 import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,8 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Delay;
 
 /** All three replicas are in reach, and time runs out all the same. */
 class SlowAnswersTest {
@@ -23,6 +26,17 @@ class SlowAnswersTest {
   @Test
   void aWriteWithAlmostNoTimeIsNotToldThatAMajorityIsMissing() {
     var outcomes = trio.world.await(trio.documents.write(List.of(put("d", "x")), 100 * MICROS));
+
+    assertThat(((Outcome.Refused) outcomes.getFirst()).reason()).isEqualTo(Reason.OVERLOADED);
+  }
+
+  @Test
+  @KnownBug("a-healthy-cluster-says-no-majority")
+  void norIsOneWhoseReplicasAllAnswerAfterItsTimeout() {
+    trio.mustWrite(put("d", "x"));
+    trio.world.fabric().setLatency(Delay.fixed(150 * MILLIS));
+
+    var outcomes = trio.world.await(trio.documents.write(List.of(put("d", "y")), 250 * MILLIS));
 
     assertThat(((Outcome.Refused) outcomes.getFirst()).reason()).isEqualTo(Reason.OVERLOADED);
   }

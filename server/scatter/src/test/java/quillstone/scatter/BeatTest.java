@@ -6,12 +6,14 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.FixedBeat;
 
@@ -55,6 +57,20 @@ class BeatTest {
     assertThat(latencies).hasSize(300);
     assertThat(latencies.stream().mapToLong(nanos -> nanos).average().orElseThrow())
         .isLessThan((double) (BEAT_NANOS / 2 + MARKS_NANOS + 2 * LEAF_NANOS + 2 * MILLIS));
+  }
+
+  @Test
+  @KnownBug("a-search-with-less-time-than-a-beat-is-answered-late")
+  void aQueryWithLessTimeThanABeatIsAnsweredWithinIt() {
+    var settings = ScatterSettings.DEFAULT.withBeat(new FixedBeat(20 * MILLIS));
+    var cluster = new SearchCluster(1, 3, 6, false, settings);
+    // It leaves the next query most of a beat to wait.
+    var _ = cluster.search(all(1));
+
+    var answer = cluster.start(all(2), 5 * MILLIS);
+    cluster.world.runFor(10 * MILLIS);
+
+    assertThat(answer).isCompleted();
   }
 
   private static Search all(float boost) {

@@ -448,6 +448,33 @@ class BallotRulesTest {
   }
 
   @Test
+  @KnownBug("a-rival-on-a-returned-disk-replaces-what-a-get-showed")
+  void norIfThatDisksLogIsDamaged() {
+    Condition unchanged = putAndRead();
+    Write shown = script.put().onCondition(unchanged);
+    script.strandOn(A, shown);
+    fabric.drop(any(Request.ReadVersions.class).and(to(A)));
+    script.strandOn(C, script.put().onCondition(unchanged));
+    Drive drive = script.drive(C);
+    Drive.Snapshot takenOut = drive.snapshot();
+    script.restartEmpty(C);
+    script.restart(B);
+    script.healAndRecover();
+    byte[] seen = script.get().body();
+
+    script.restart(
+        C,
+        () -> {
+          drive.restore(takenOut);
+          var logs = drive.files().stream().filter(file -> file.name().endsWith(".log")).toList();
+          drive.flipBit(logs.getFirst().name(), logs.getFirst().bytes() / 2 * Byte.SIZE);
+        });
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(seen);
+  }
+
+  @Test
   void aGetNeedsNoRoomWhileOneReplicaIsDownAndAnotherHasRestarted() {
     fabric.drop(any(Request.Acknowledged.class));
     script.acknowledge(script.put(7));

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.control.state.CollectionCommand;
+import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
@@ -21,6 +22,7 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
+import quillstone.testkit.KnownBug;
 
 /** A join has more takedowns to copy than fit between two changes, or into one request. */
 class LongJoinTest {
@@ -75,6 +77,27 @@ class LongJoinTest {
     assertThat(moved).isNotDone();
     assertThat(script.world.await(moved)).isTrue();
     assertThat(service.catalog().withAlias("live")).containsExactly(entry("new"));
+  }
+
+  @Test
+  @KnownBug("a-long-join-never-ends-while-its-index-changes")
+  void anAliasMovesThoughItsIndexKeepsChanging() {
+    Alias.Action served = new Alias.Add(entry("old").id(), "live", "", null);
+    script.world.await(service.changeAliases(List.of(served), false, TERMS));
+    var own = List.of(new Write(Action.PUT, "own", 0, Filing.source(1, 1)));
+    script.world.await(service.documentsOf(entry("new")).write(own, 9 * SECONDS));
+    List<Alias.Action> move =
+        List.of(
+            new Alias.Remove(entry("old").id(), "live"),
+            new Alias.Add(entry("new").id(), "live", "", null));
+
+    var moved = service.changeAliases(move, false, TERMS);
+    for (int changes = 0; changes < 300 && !moved.isDone(); changes++) {
+      script.world.await(service.give(new CollectionCommand.Shut(ids(), false), Requester.INSIDE));
+      script.world.runFor(100 * MILLIS);
+    }
+
+    assertThat(moved).isCompletedWithValue(true);
   }
 
   @Test

@@ -26,6 +26,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
 import quillstone.simulation.fault.MessageKind;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** What two writes of one id say of the document that each replaced, and what that costs. */
@@ -101,6 +102,15 @@ class OverlappingWritesTest {
 
     assertThat(overtake(s.put().withRouting("a"), quick)).containsExactly("unknown", "was absent");
     assertThat(s.get().body()).isEqualTo(quick.body());
+  }
+
+  @Test
+  @KnownBug("overtaken-writes-get-500-or-no-credit-while-a-replica-is-away")
+  void andIsToldThatItWasRefused() {
+    s = Script.withRoutings(/* upgrading= */ false);
+
+    assertThat(overtake(s.put().withRouting("a"), s.put().withRouting("b")))
+        .containsExactly("VERSION_CONFLICT", "was absent");
   }
 
   @Test

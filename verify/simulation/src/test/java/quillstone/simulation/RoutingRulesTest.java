@@ -28,6 +28,7 @@ import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** The order of a routed index keeps each routing's document from the writes of any other. */
@@ -55,6 +56,20 @@ class RoutingRulesTest {
     s.healAndRecover();
 
     assertThat(s.get().body()).isEqualTo(later.body());
+  }
+
+  @Test
+  @KnownBug("during-an-upgrade-a-stranded-write-replaces-another-routings-document")
+  void soItDoesDuringAnUpgrade() {
+    Script upgrading = Script.withRoutings(/* upgrading= */ true);
+    upgrading.strandOn(C, new Write(Action.DELETE, ID, 7, new byte[0]).withRouting("a"));
+    upgrading.fabric.isolate(C);
+    Write later = upgrading.put().withRouting("b");
+
+    boolean acknowledged = upgrading.send(later) instanceof Outcome.Written;
+    upgrading.healAndRecover();
+
+    assertThat(upgrading.get().head().live()).as("the put stands").isEqualTo(acknowledged);
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.testkit.KnownBug;
 
 class JsonRecordsTest {
   private static final String A = "{\"id\":\"é\",\"n\":[1.50,1e400,[]],\"half\":\"\\uD800\"}";
@@ -141,6 +142,13 @@ class JsonRecordsTest {
         assertThat(read).as("byte " + at).isEmpty();
       }
     }
+  }
+
+  /** The library writes zstd with no checksum, as most do. */
+  @Test
+  @KnownBug("load-of-a-damaged-gzip-stores-garbled-records-and-blames-a-later-line")
+  void norInZstdWithNoChecksum() throws IOException {
+    noFlippedBitGivesAGarbledRecord("zstd");
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.testkit.KnownBug;
 
 class MappingJsonTest {
   @Test
@@ -54,6 +55,16 @@ class MappingJsonTest {
 
     assertThat(read.fields()).isEqualTo(mapping.fields());
     assertThat(read.disabled()).containsExactlyInAnyOrderElementsOf(mapping.disabled());
+  }
+
+  @Test
+  @KnownBug("a-backups-mapping-is-refused-if-a-disabled-object-has-a-field")
+  void readsItAsAnEarlyReleasesBackupHasIt() {
+    String nested =
+        "{'properties':{'title':{'type':'text'},"
+            + "'meta':{'enabled':false,'properties':{'x':{'type':'keyword'}}}}}";
+
+    assertThat(parse(nested).fields()).map(Field::name).contains("meta.x");
   }
 
   @Test

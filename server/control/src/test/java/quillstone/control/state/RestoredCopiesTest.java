@@ -21,6 +21,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Mapping;
+import quillstone.testkit.KnownBug;
 
 class RestoredCopiesTest {
   private static final List<Member> NODES = dataNodes(3, 3);
@@ -148,6 +149,14 @@ class RestoredCopiesTest {
     move("live", "drill");
     assertThat(rivalsOf("drill")).isEmpty();
     assertThat(rivalsOf("live")).containsExactly("name");
+  }
+
+  @Test
+  @KnownBug("a-backup-of-an-index-that-a-restored-copy-replaced-passes-for-current")
+  void soDoesADrillsCopyInAnotherCluster() {
+    restore("drill", new BackupStanding(SILENT.cluster(), 4, false, List.of("name"), List.of()));
+
+    assertThat(rivalsOf("drill")).containsExactly("name");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.load.Clients.Call;
@@ -55,6 +56,12 @@ record Yardstick(
               FixedBeat.of(Long.getLong("beatMillis", 15) * MILLIS)));
 
   static Yardstick run(int rate, PeakFault fault, int seconds, long seed) {
+    return run(rate, fault, _ -> {}, seconds, seed);
+  }
+
+  /** {@code besides} befalls the cluster together with the fault. */
+  static Yardstick run(
+      int rate, PeakFault fault, Consumer<ModelCluster> besides, int seconds, long seed) {
     var cluster = new ModelCluster(SHAPE, Hosts.yardstick(WEIGHT), seed);
     for (ModelNode node : cluster.dataNodes.values()) {
       node.setSlowness(StrictMath.pow(2, cluster.world.random().nextDouble(-0.5, 0.5)));
@@ -72,6 +79,7 @@ record Yardstick(
     long startNanos = cluster.world.nanos();
     long searchesBefore = cluster.count("shard.searches", "task", "rank");
     long[] workedBefore = worked(cluster);
+    besides.accept(cluster);
     fault.inflict(cluster, clients, seconds * SECONDS);
     cluster.world.runFor(seconds * SECONDS);
     double searches = (double) (cluster.count("shard.searches", "task", "rank") - searchesBefore);
