@@ -15,3 +15,5 @@
 **Not covered.** `_version` and the metrics still show that other writes happen, and a search's time may depend on hidden documents.
 
 **Test.** `SecurityTest.aLimitedKeysAnswersAreTheSameWhateverIsHidden`; random filters and terms in `AgainstBruteForceTest`.
+
+**Still open.** `VersionNumberTest` shows what `_version` tells, and is expected to fail.

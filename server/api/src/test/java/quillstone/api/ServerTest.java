@@ -22,6 +22,7 @@ import quillstone.http.HttpServer.Settings;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Action;
+import quillstone.testkit.KnownBug;
 
 class ServerTest {
   private static final byte[] NO_BODY = new byte[0];
@@ -281,6 +282,18 @@ class ServerTest {
       assertThat(served.client.call(line, "", "Origin: http://a.test").status()).isEqualTo(403);
       assertThat(served.client.call(line, "", "Sec-Fetch-Site: same-site").status()).isEqualTo(403);
       assertThat(served.client.call(line, "", "Origin: http://localhost").status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  @KnownBug("the-console-behind-the-manuals-proxy-cannot-take-down-over-http")
+  void theConsoleCanBehindAProxyOverPlainHttp() throws IOException {
+    try (var served = Served.ready()) {
+      var reply =
+          served.client.call(
+              "POST /archive/_takedown/1", "", "Origin: http://a.test", "X-Forwarded-Host: a.test");
+
+      assertThat(reply.status()).isEqualTo(200);
     }
   }
 

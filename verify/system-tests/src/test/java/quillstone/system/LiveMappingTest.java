@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /**
  * Mappings that grow on a real cluster. Changes go through one coordinator, and checks through
@@ -111,6 +112,16 @@ class LiveMappingTest {
     assertThat(cluster.http("n1").get("/parties/_mapping").text())
         .contains("body")
         .doesNotContain("aardvark", "pangolin", "wombat", "numbat", "quoll");
+  }
+
+  @Test
+  @KnownBug("a-bulks-takedown-overtakes-an-earlier-put-that-brings-a-new-field")
+  void aBulksTakedownFollowsAnEarlierPutThatBringsAField() {
+    one.ok("PUT /ordered", "{}");
+    String bulk = "{'index':{'_id':'1'}}\n{'bilby':1}\n{'takedown':{'_id':'1'}}\n";
+
+    assertThat(one.ok("POST /ordered/_bulk", bulk).findValuesAsText("status"))
+        .containsExactly("201", "200");
   }
 
   @Test

@@ -46,6 +46,7 @@ import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
 
@@ -227,6 +228,26 @@ class SecurityTest {
       assertThat(pagesOfDeals(visitor, "view-c")).isEqualTo(throughCutFuzzy);
       assertThat(pagesOfDeals(admin, "view-a")).isNotEqualTo(beforeSecrets);
       assertThat(admin.send(Request.write("DELETE", "/deals", new byte[0])).join().ok()).isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug("a-key-clears-a-scroll-of-an-index-that-it-may-not-use")
+  void aLimitedKeyCannotClearAScrollOfAnotherIndex() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "passer=read:open-*").expectSuccess();
+    try (var admin = client(key("admin"));
+        var passer = client(key("passer"))) {
+      await().atMost(PATIENCE).until(() -> passer.send(Request.read("/open-*/_count")).join().ok());
+      Response page =
+          admin
+              .send(Request.write("POST", "/archive/_search?scroll=1m&timeout=1m", new byte[0]))
+              .join();
+      String id = "{\"scroll_id\":" + page.json().required("_scroll_id") + "}";
+
+      Response cleared =
+          passer.send(Request.write("DELETE", "/_search/scroll", id.getBytes(UTF_8))).join();
+
+      assertThat(cleared.status()).isEqualTo(403);
     }
   }
 
