@@ -6,8 +6,8 @@
 
 **Cause.** `%` was rewritten as a minus on the next word.
 
-**Fix.** `BoxOperators` lets `%` and `NOT` govern the alternatives after them.
+**Fix.** `BoxOperators` lets `%`, and a `NOT` that follows an operand, govern the alternatives after them.
 
 **Test.** `SearchBoxTest.anOperandIsWholeWithItsSigns` and `SearchBoxAlgebraTest`.
 
-**Cost.** A stored `a NOT b OR c` now excludes `c` too. `a -b OR c` has the earlier meaning.
+**Cost.** A stored `a NOT b OR c` now excludes `c` too, and is refused within an exclusion. `a -b OR c` has the earlier meaning.

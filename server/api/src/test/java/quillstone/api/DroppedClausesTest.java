@@ -88,6 +88,9 @@ class DroppedClausesTest {
           [kind]   ; {'query_string':{'query':'smith -kind:advert'}}
           [kind]   ; {'search_box':{'query':'smith kind:advert'}}
           [kind]   ; {'multi_match':{'query':'news','fields':['title','kind']}}
+          [AND]    ; {'search_box':{'query':'smith NOT AND sealed'}}
+          [NOT]    ; {'search_box':{'query':'smith -(sealed NOT news OR order)'}}
+          [body]   ; {'search_box':{'query':'smith -(will (-trust)^2)'}}
           [@timestmp] ; {'search_box':{'query':'smith -@timestmp:2021'}}
           [foldr]  ; {'search_box':{'query':'smith -foldr:/sealed/2021'}}
           """)
@@ -114,6 +117,8 @@ class DroppedClausesTest {
         "{'multi_match':{'query':'smith','fields':['title','held'],'lenient':true,'type':'cross_fields'}}",
         "{'simple_query_string':{'query':'bank of america -seal* -sealed'}}",
         "{'search_box':{'query':'bank of america § 12:30 -(the seal) http://a.example/b'}}",
+        "{'search_box':{'query':'court -(breach* of contract*) -§ 198* NOT news OR order'}}",
+        "{'search_box':{'query':'2020-01-01T10:00:00 filed:(>2020-01-01T10:00) 46 App.:1247'}}",
         "{'bool':{'must_not':{'multi_match':{'query':'sealed','type':'cross_fields'}}}}",
         "{'multi_match':{'query':'will','fields':['title','body']}}"
       })

@@ -490,6 +490,19 @@ class SearchBoxTest {
           claim NOT 1985 OR pension => h
           claim NOT 1983 OR NOT 1985 => h m
           claim -1983 OR 1985 => m p
+          NOT claim OR 1985 => m p n t
+          pension OR NOT 1983 OR 1985 => m p n t
+          claim -AND => h m
+          claim NOT AND 1985 => m
+          claim -OR 1985 => m p
+          claim NOT OR 1985 => m p
+          claim -NOT 1985 => m p
+          claim -"1983",1985 => m
+          pension OR "1983",1985 => p
+          claim NOT 1985, OR "1983", OR x => ``
+          body:(claim)body:(1985) => m p
+          401(k)body:pension => n
+          -"1983 an!" OR pension => h m
           clame~2^2 1985 => m p
           403(b)^2 => t
           § 1985^2 => m p
@@ -564,6 +577,26 @@ class SearchBoxTest {
       assertThat(index.hits(withConnectors("pro-an*"))).containsExactly(0);
       assertThat(index.hits(withConnectors("\"pro-an!\""))).containsExactly(0);
       assertThat(index.hits(withConnectors("pro.tr?st"))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "smith -\"under seal\".",
+        "smith -f:\"under seal\",",
+        "smith NOT (seal OR x).",
+        "smith NOT x OR \"seal\";",
+        "smith -seal &"
+      })
+  void punctuationAfterAnExclusionIsNoConditionOfIt(String typed) throws IOException {
+    try (var index =
+        new MappedIndex(
+            "",
+            "'type':'text','fields':{'exact':{'type':'text','analyzer':'whitespace'}}",
+            "smith . , ; &",
+            "smith under seal")) {
+      assertThat(index.hits(withConnectors(typed))).containsExactly(0);
     }
   }
 

@@ -111,6 +111,7 @@ class ConnectorsTest {
           archive => light /2 9(11) => d2 light 9 11
           archive => truck /1 driver(light) => ``
           archive => driver -car OR truck /1 driver => d0 driver driver
+          archive => driver -(red /1 light) OR city => ``
           archive => title:x OR truck /1 driver => d2 truck driver
           archive => truck /1 driver OR (yahoos car) => d2 truck driver d3 Yahoos car
           archive => truck /1 driver^2 OR car => d2 truck driver d3 car

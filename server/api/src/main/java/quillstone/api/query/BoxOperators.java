@@ -19,7 +19,8 @@ import quillstone.model.search.ProximityRule.Passage;
 /**
  * Joins the operands within one pair of a search box's parentheses. From the tightest, it binds
  * {@code OR} between a connector's sides, the connectors of words, sentences and paragraphs, the
- * minus, any other {@code OR}, {@code NOT} and {@code %}, and {@code AND}.
+ * minus and a leading {@code NOT}, any other {@code OR}, {@code %} and a {@code NOT} between
+ * operands, and {@code AND}.
  */
 final class BoxOperators {
   // Only where its words are this near is a document's text read, to see where its passages end.
@@ -39,7 +40,11 @@ final class BoxOperators {
     }
 
     boolean isNegated() {
-      return has(Kind.MINUS) || has(Kind.NOT) || has(Kind.BUT_NOT);
+      return before.stream().anyMatch(token -> negates(token.kind()));
+    }
+
+    long nots() {
+      return count(Kind.NOT) + count(Kind.BUT_NOT);
     }
 
     @Nullable Connector connector() {
@@ -56,7 +61,41 @@ final class BoxOperators {
   /** The operators since the last operand. */
   private final List<BoxToken> waiting = new ArrayList<>();
 
+  /** What a hit needs whatever the operators say. */
+  private final List<BoxTree> required = new ArrayList<>(0);
+
+  private final DroppedClauses dropped;
+  private final boolean isExcluded;
+  private boolean lastIsExcluded;
+
+  /** For the outermost group. */
+  BoxOperators(DroppedClauses dropped) {
+    this(dropped, dropped.isInExclusion());
+  }
+
+  private BoxOperators(DroppedClauses dropped, boolean isExcluded) {
+    this.dropped = dropped;
+    this.isExcluded = isExcluded;
+  }
+
+  /** For a group that is the next operand. */
+  BoxOperators nested() {
+    return new BoxOperators(dropped, isExcluded || isExcluding());
+  }
+
+  /** Whether a negation of this group may govern the next operand. */
+  boolean isExcluding() {
+    return waiting.stream()
+        .map(BoxToken::kind)
+        .anyMatch(kind -> negates(kind) || (lastIsExcluded && kind != Kind.AND));
+  }
+
+  void addRequired(BoxTree part) {
+    required.add(part);
+  }
+
   void addOperand(BoxTree operand) {
+    lastIsExcluded = isExcluding();
     var item = new Item(List.copyOf(waiting), operand, 1);
     if (item.has(Kind.CONNECTOR)
         && (waiting.size() > 1 || items.isEmpty() || !areSides(items.getLast(), item))) {
@@ -74,9 +113,30 @@ final class BoxOperators {
       items.add(new Item(last.before, last.operand, Math.min(boost, Queries.MAX_BOOST)));
     } else if (token.kind() == Kind.BOOST || (token.kind() == Kind.OR && items.isEmpty())) {
       addAsText(token);
+    } else if (!waiting.isEmpty() && isOperandOf(waiting.getLast().kind(), token)) {
+      if (token.kind() == Kind.AND) {
+        dropped.unfit("excludes [AND]: put it in quotes if it is a word, or write AND NOT");
+      }
+      addOperand(Word.plain(token.text()));
     } else {
+      if (!waiting.isEmpty() && negates(waiting.getLast().kind()) && token.kind() == Kind.OR) {
+        lackOperand();
+      }
       waiting.add(token);
     }
+  }
+
+  /** As in {@code Portland -OR}. */
+  private static boolean isOperandOf(Kind before, BoxToken token) {
+    return switch (token.text()) {
+      case "OR", "AND" -> before == Kind.MINUS || before == Kind.NOT;
+      case "NOT" -> before == Kind.MINUS;
+      default -> false;
+    };
+  }
+
+  private static boolean negates(Kind kind) {
+    return kind == Kind.MINUS || kind == Kind.NOT || kind == Kind.BUT_NOT;
   }
 
   /** The operators that wait for one are text, as in {@code Portland, OR}. */
@@ -96,8 +156,9 @@ final class BoxOperators {
       while (to < joined.size() && joined.get(to).has(Kind.OR)) {
         to++;
       }
-      parts.add(alternatives(joined.subList(from, to)));
+      parts.add(alternatives(joined.subList(from, to), /* leads= */ from == 0));
     }
+    parts.addAll(required);
     return parts.isEmpty() ? null : parts.size() == 1 ? parts.getFirst() : new All(parts);
   }
 
@@ -133,7 +194,9 @@ final class BoxOperators {
         to++;
       }
       List<Item> run = items.subList(from, to);
-      if (run.stream().noneMatch(item -> item.has(Kind.CONNECTOR))) {
+      boolean excludesChain =
+          run.getFirst().isNegated() && run.stream().anyMatch(item -> isChain(item.operand));
+      if (!excludesChain && run.stream().noneMatch(item -> item.has(Kind.CONNECTOR))) {
         joined.addAll(run);
         continue;
       }
@@ -168,6 +231,15 @@ final class BoxOperators {
     return connectors.isEmpty() ? sides.getFirst() : new Near(sides, connectors);
   }
 
+  /** Whether it has a connector, or a phrase that only connectors allow. */
+  private static boolean isChain(BoxTree side) {
+    return switch (side) {
+      case Any(var alternatives) -> alternatives.stream().anyMatch(BoxOperators::isChain);
+      case Signed(var parts) -> parts.stream().anyMatch(BoxOperators::isChain);
+      default -> side instanceof Near || side instanceof BoxTree.OpenPhrase;
+    };
+  }
+
   private static int connectorsIn(BoxTree side) {
     return switch (side) {
       case Near(var sides, var connectors) -> connectors.size() + connectorsIn(sides);
@@ -193,20 +265,26 @@ final class BoxOperators {
   }
 
   /**
-   * Items that {@code OR} joins. A {@code NOT} excludes those up to the next that has a negation of
-   * its own, so that {@code NOT a OR NOT b} has two alike. A leading {@code %} excludes them all.
+   * Items that {@code OR} joins. A {@code %} before them excludes them all. So does a {@code NOT}
+   * that follows an operand, up to one with a negation of its own, as in {@code a NOT b OR NOT c}.
    */
-  private static BoxTree alternatives(List<Item> run) {
-    var any = new ArrayList<BoxTree>();
-    for (int from = 0, to = 1; from < run.size(); from = to++) {
-      Item first = run.get(from);
-      long nots = first.count(Kind.NOT) + (from == 0 ? 0 : first.count(Kind.BUT_NOT));
-      while (to < run.size() && !run.get(to).isNegated()) {
-        to++;
+  private BoxTree alternatives(List<Item> run, boolean leads) {
+    Item first = run.getFirst();
+    int reach = 1;
+    if (first.has(Kind.BUT_NOT) || (first.has(Kind.NOT) && !leads)) {
+      while (reach < run.size() && (first.has(Kind.BUT_NOT) || !run.get(reach).isNegated())) {
+        reach++;
       }
-      any.add(negated(anyOf(run.subList(from, to).stream().map(Item::tree).toList()), nots));
     }
-    return negated(anyOf(any), run.getFirst().count(Kind.BUT_NOT));
+    // Read as a query string reads it, the text would exclude more.
+    if (reach > 1 && isExcluded) {
+      dropped.unfit("has [NOT] or [%] before an OR, within an exclusion: add parentheses");
+    }
+    var governed = new ArrayList<>(List.of(first.tree()));
+    run.subList(1, reach).forEach(item -> governed.add(negated(item.tree(), item.nots())));
+    var any = new ArrayList<>(List.of(negated(anyOf(governed), first.nots())));
+    run.subList(reach, run.size()).forEach(item -> any.add(negated(item.tree(), item.nots())));
+    return anyOf(any);
   }
 
   private static BoxTree anyOf(List<BoxTree> alternatives) {

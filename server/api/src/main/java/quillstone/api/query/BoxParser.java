@@ -6,6 +6,7 @@ import static quillstone.api.query.TypedWord.unescaped;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +49,14 @@ final class BoxParser {
   /** Whether that is looked for in a text, where a sign by itself is no value. */
   private boolean inText = true;
 
+  /** Those of the group that is being read. */
+  private BoxOperators operators;
+
   private BoxParser(List<BoxToken> tokens, BoxNames names, boolean hasConnectors) {
     this.tokens = tokens;
     this.names = names;
     this.hasConnectors = hasConnectors;
+    operators = new BoxOperators(names.context().dropped());
   }
 
   /** Null if there is no operand. */
@@ -60,7 +65,6 @@ final class BoxParser {
   }
 
   private @Nullable BoxTree group(boolean nested) {
-    var operators = new BoxOperators();
     while (peek().kind() != Kind.END) {
       if (peek().kind().startsOperand()) {
         BoxTree operand = operand();
@@ -81,16 +85,26 @@ final class BoxParser {
     return operators.tree();
   }
 
+  private @Nullable BoxTree nestedGroup() {
+    BoxOperators outer = operators;
+    operators = outer.nested();
+    BoxTree group = group(/* nested= */ true);
+    operators = outer;
+    return group;
+  }
+
   /** Signs belong to the operand that follows them, or else to the one before. */
   private @Nullable BoxTree operand() {
     var parts = new ArrayList<BoxTree>();
-    takeWords(signsAhead(), parts);
+    takeWords(signsAhead(), parts::add);
     BoxTree core = peek().kind().startsOperand() ? primary() : null;
     if (core != null) {
       parts.add(core);
-      takeWords(isEnding() ? 1 : 0, parts);
+      // The full stop of -"under seal". must not become a condition of the exclusion.
+      Consumer<BoxTree> after = operators.isExcluding() ? operators::addRequired : parts::add;
+      takeWords(isEnding() ? 1 : 0, after);
       int signs = signsAhead();
-      takeWords(tokens.get(at + signs).kind().startsOperand() ? 0 : signs, parts);
+      takeWords(tokens.get(at + signs).kind().startsOperand() ? 0 : signs, after);
     }
     return parts.isEmpty() ? null : parts.size() == 1 ? parts.getFirst() : new Signed(parts);
   }
@@ -112,12 +126,13 @@ final class BoxParser {
     return inText
         && token.kind() == Kind.WORD
         && token.touches()
-        && !Character.isLetterOrDigit(token.text().codePointAt(0));
+        && ("-–'’".indexOf(token.text().charAt(0)) >= 0
+            || TypedWord.isSigns(token.text(), inField));
   }
 
-  private void takeWords(int count, List<BoxTree> parts) {
+  private void takeWords(int count, Consumer<BoxTree> taker) {
     for (int i = 0; i < count; i++) {
-      parts.add(word(next().text()));
+      taker.accept(word(next().text()));
     }
   }
 
@@ -127,7 +142,7 @@ final class BoxParser {
       case WORD -> word(token.text());
       case PHRASE -> phrase(token);
       case BRACKETS -> rangeOrPhrase(token.text());
-      case OPEN -> group(/* nested= */ true);
+      case OPEN -> nestedGroup();
       case NAME -> inField(token.text());
       case STRANGE_NAME -> strange(token.text(), next());
       case CLOSE, BOOST, AND, OR, NOT, MINUS, BUT_NOT, CONNECTOR, END ->

@@ -28,6 +28,9 @@ final class BoxTokenizer {
   private static final Pattern ANY_NAME =
       pattern("((?:\\\\.|[^\\s():\"|\\\\])++):(?=[^\\s)|])(?!//)");
 
+  /** The colons of {@code 2020-01-01T10:00} and {@code App.:1247} are no slips. */
+  private static final Pattern TIME_OR_CITATION = pattern("[^\\s:]++(?<=[0-9]T[0-9]{2}|\\.):[0-9]");
+
   private static final Pattern BOOST = pattern("\\^[0-9]{1,6}+(?:\\.[0-9]++)?+" + END);
   private static final Pattern NUMBER = pattern("[0-9]++(?:[.,][0-9]++)*+");
 
@@ -171,7 +174,7 @@ final class BoxTokenizer {
     int end = matcher.end();
     boolean isMapped = names.isMapped(name);
     if (!isMapped && !isAt(LIKELY_NAME)) {
-      if (name.codePoints().anyMatch(Character::isLetter)) {
+      if (name.codePoints().anyMatch(Character::isLetter) && !isAt(TIME_OR_CITATION)) {
         names.reportMissing(name);
       }
       return around;
@@ -197,7 +200,7 @@ final class BoxTokenizer {
   }
 
   private void operand(Scope scope) {
-    if (text.charAt(at) == '(' && !isAt(LEADING_SUBSECTION)) {
+    if (text.charAt(at) == '(' && !startsWord()) {
       at++;
       scopes.push(scope);
       add(Kind.OPEN, "(");
@@ -217,6 +220,16 @@ final class BoxTokenizer {
     }
   }
 
+  /** Whether this parenthesis does. In {@code title:(united)body:(court)} it opens a group. */
+  private boolean startsWord() {
+    return isAt(LEADING_SUBSECTION) && !isMappedName(matcher.end());
+  }
+
+  private boolean isMappedName(int start) {
+    Matcher name = ANY_NAME.matcher(text).region(start, text.length());
+    return name.lookingAt() && names.isMapped(TypedWord.unescaped(name.group(1)));
+  }
+
   /** It takes at least one character. */
   private void takeWord(Scope scope) {
     int start = at;
@@ -225,7 +238,9 @@ final class BoxTokenizer {
       if (Character.isLetterOrDigit(next)) {
         at++;
       } else if (next == '(') {
-        if (!take(at == start ? LEADING_SUBSECTION : SUBSECTION) || isAt(SPELLED_OPERATOR)) {
+        if (!take(at == start ? LEADING_SUBSECTION : SUBSECTION)
+            || isAt(SPELLED_OPERATOR)
+            || isMappedName(at)) {
           return;
         }
       } else if (!take(WITHIN_WORD) && !takeWithinValue(scope, start)) {

@@ -72,15 +72,18 @@ final class LooseWords {
             checkExcluded(clause.query(), excluded || clause.isProhibited());
           }
         }
-        if (group.clauses().stream()
-            .anyMatch(each -> each.isRequired() && !(each.query() instanceof LooseWord))) {
-          // So is the sign of "§ 198*".
-          together.values().removeIf(text -> !TypedWord.hasLetterOrDigit(text));
+        if (group.clauses().stream().noneMatch(LooseWords::isRequiredAndNoWord)) {
+          together.forEach((fields, text) -> fields.checkHasWords(text, /* quoted= */ false));
         }
-        together.forEach((fields, text) -> fields.checkHasWords(text, /* quoted= */ false));
       }
       default -> {}
     }
+  }
+
+  private static boolean isRequiredAndNoWord(BooleanClause clause) {
+    return clause.isRequired()
+        && !(clause.query() instanceof LooseWord)
+        && !onlyExcludes(clause.query());
   }
 
   private void findRows(Query query) {
@@ -201,6 +204,7 @@ final class LooseWords {
 
   private static boolean onlyExcludes(Query query) {
     return query instanceof MatchAllDocsQuery
+        || (query instanceof BoostQuery boosted && onlyExcludes(boosted.getQuery()))
         || (query instanceof BooleanQuery group
             && group.clauses().stream()
                 .allMatch(each -> each.isProhibited() || onlyExcludes(each.query())));
