@@ -7,6 +7,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Writes and replication
 
+- [A routed index orders its versions by ballot](routed-order.md)
+- [Hearing every replica](hearing-every-replica.md)
 - [Only one write says `created`](exact-existence.md)
 - [Routing is stored and checked](document-routing.md)
 - [Catch up from a history on disk, not by comparing](history-on-disk.md)
@@ -36,6 +38,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Controllers and membership
 
+- [A node's stored catalog is checked as it joins](catalog-at-the-join.md)
+- [One era and one set of controllers](one-era-and-one-set.md)
 - [A set of controllers that can change](changing-controllers.md)
 - [Holds, absent racks, and leave to stop](holds-and-rollouts.md)
 - [Elect when somebody waits](election-on-demand.md)
@@ -93,6 +97,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Overload
 
+- [Requests that multiply, and the price of analysis](requests-that-multiply.md)
 - [One window and one queue](one-rule-for-overload.md)
 - [Ride out a pause: more places in the window, and shorter ticks](riding-out-a-pause.md)
 - [Admit by a window, with a place to wait](admission-window.md)
@@ -166,6 +171,11 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Takedowns, backups and security
 
+- [What a list, a backup or a standby covers](coverage.md)
+- [One protocol for folders and buckets](backup-protocol.md)
+- [Swaps that do not guess](swaps-that-do-not-guess.md)
+- [Only one receipt of an id is ever acknowledged](one-receipt.md)
+- [A closed receipt names the shards that it speaks for](stored-erasure.md)
 - [Takedowns at a second site](standby.md)
 - [Backups in a bucket](buckets.md)
 - [A restore stages its new takedowns, and joins them once](staged-takedowns.md)
@@ -187,6 +197,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## The API
 
+- [One strict reading for whatever removes, hides or alerts](strict-reading.md)
+- [The search box has a grammar](search-box-grammar.md)
 - [A scroll lists its matches](scroll-lists.md)
 - [Missing fields in jobs and aliases](missing-fields-in-jobs-and-aliases.md)
 - [The third reading of analyzers](the-third-reading.md)

@@ -161,6 +161,22 @@ Data that lacks an addition is read as before.
 | Ids of scrolls, and a hit's `sort` | `ScrollId.place`, `WalkTarget.otherIds` and `PlaceCursor.id`, which an older node skips |
 | HTTP | `without` on `accept-loss`, `BackupPage.leftOut`, and `as_takedowns` on a bundle |
 
+### With feature version 9
+
+| in | addition |
+| --- | --- |
+| Versions, in logs and rows | `Version.born` and `unrouted`, as flags 32 and 64 of `VersionCodec`. A bundle's entry has `unrouted`, which an older release skips. |
+| | An open takedown has a ballot. A closed receipt may have `cleared`, and an external version above 1. |
+| The controllers' log and snapshots | Routed indices: `CollectionCommand.Route` and `CollectionEntry.routed` |
+| | Accepted losses: `Ancestry`, in `Ledger`, `Delta`, `KeptState` and `Adopt`, with `KeptState.Stamp.branch` and `AdoptLate` |
+| | The record of copies: `Copy.plain`, `BeginCopy.plain`, `Relative.replaced`, `Rename.seen`, and an unknown side of `Announced` |
+| | Coverage: `LineageIdentity.lacking`, `Standby.joined` and `folders`, `OffsiteCommand.Supplied` and `Locate`, and `SetStandby.resumes` |
+| Searches | `Query.Fuzzy` and `Query.LaterFields` |
+| Backups and exported lists | `origin.sharing`, the notes' `checksum`, and a digest of the lineage in a list's `chain` |
+| Messages | `Request.Claim.routed`, `Reply.Overtaken.covered` and `Hit.unrouted`. An older node skips `Reply.Referral.asOf`, `Fitness.diskFull` and `logStuck`, `NodeStatus.unfitness` and `Spend.undone`. |
+| Ids of scrolls | `WalkTarget.filters`, which an older node skips |
+| `node.pem` | Lines `Former authority:`, which an older node skips |
+
 ## What each feature version added
 
 | version | since | adds |
@@ -173,3 +189,4 @@ Data that lacks an addition is read as before.
 | 6 | `14ddd601` | Pending joins, backups' standings, and [the rest of this list](#with-feature-version-6) |
 | 7 | `eaf8d99f` | Holds on a restore's takedowns, and [the rest of this list](#with-feature-version-7) |
 | 8 | `0c3180b1` | The kept catalog, routing, and [the rest of this list](#with-feature-version-8) |
+| 9 | `0be0d13b` | The order of routed indices, the ancestry of accepted losses, and [the rest of this list](#with-feature-version-9) |

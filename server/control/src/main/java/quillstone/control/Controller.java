@@ -297,7 +297,7 @@ public final class Controller {
         && ledger != null
         && inDoubt
         && heartbeat.memory().position().era() < publisher.position().era()
-        && heartbeat.member().featureVersion() >= Ancestry.FEATURE_VERSION) {
+        && heartbeat.member().featureVersion() >= FeatureVersion.ANCESTRY) {
       // It gets no state yet, and must not take one from controllers that return with the lost log.
       replies.send(from, referralBy(ledger));
     }

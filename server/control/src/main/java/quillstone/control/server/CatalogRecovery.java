@@ -166,7 +166,7 @@ public final class CatalogRecovery {
   private boolean isUpgraded(Ledger ledger) {
     return members(ledger).stream()
         .allMatch(
-            it -> versions.getOrDefault(it.id(), it.featureVersion()) >= Ancestry.FEATURE_VERSION);
+            it -> versions.getOrDefault(it.id(), it.featureVersion()) >= FeatureVersion.ANCESTRY);
   }
 
   private Command withAncestry(Command.Adopt adopt, Ledger ledger) {

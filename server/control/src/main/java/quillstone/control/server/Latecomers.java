@@ -22,6 +22,7 @@ import quillstone.control.state.KeptState;
 import quillstone.control.state.KeptState.Stamp;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.Reply;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 
 /**
@@ -145,7 +146,7 @@ public final class Latecomers {
     NodeId node = latest.get().getKey();
     Stamp stamp = latest.get().getValue();
     if ((stamp.equals(underWay) && ticks < quietUntilTick)
-        || ledger.featureVersion() < Ancestry.FEATURE_VERSION) {
+        || ledger.featureVersion() < FeatureVersion.ANCESTRY) {
       return;
     }
     underWay = stamp;

@@ -19,9 +19,6 @@ import quillstone.control.state.KeptState.Stamp;
  * @param basis the last that was taken
  */
 public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis basis) {
-  /** From here on an accepted loss records one. */
-  public static final int FEATURE_VERSION = 9;
-
   /** Every node is sent them. A state of a branch that has dropped out is judged again. */
   private static final int MAX_BRANCHES = 16;
 

@@ -38,7 +38,7 @@ public final class CommandVersions {
       case Command.DrainAll _, Command.ChangeHolds _ -> FeatureVersion.ROLLOUTS;
       case Command.SetControllers _ -> FeatureVersion.CONTROLLER_SETS;
       case Command.Adopt _ -> FeatureVersion.KEPT_CATALOG;
-      case Command.AdoptLate _ -> Ancestry.FEATURE_VERSION;
+      case Command.AdoptLate _ -> FeatureVersion.ANCESTRY;
       case Command.OnCollections on -> firstFor(on.command());
     };
   }

@@ -98,6 +98,9 @@ public final class FeatureVersion {
   /** From here on shards match the fuzzy words and later fields of an alias's filter themselves. */
   public static final int WHOLE_FILTERS = 9;
 
+  /** From here on an accepted loss records what it has made up for, and late nodes are checked. */
+  public static final int ANCESTRY = 9;
+
   private FeatureVersion() {}
 
   /**
