@@ -10,7 +10,7 @@ const LONGEST_SENT = 2000;
 /** The changes that lead from any view to the hits. */
 export const TO_HITS = { doc: "", receipt: "", in: "", receipts: false };
 
-/** `filters` has pairs of a field and a value. `in` is an index of an alias that has several. */
+/** `filters` has pairs of a field and a value. `in` is one of an alias's indices. */
 export let address = read();
 let onChange;
 

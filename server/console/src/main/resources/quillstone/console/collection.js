@@ -48,8 +48,8 @@ export function enter(entered) {
 /** The name by which to reach a hit's index: its own, unless the key knows it only by this alias. */
 export const homeOf = (index) => (index && permits(collection.caller, index) ? index : collection.name);
 
-/** The part of an address that tells apart the documents of one id. An alias may have gained an index. */
-export const placeOf = (index) => ({ in: collection.spans || !collection.indices.includes(index) ? index : "" });
+/** The part of an address that tells apart the documents of one id. Any alias may come to stand for other indices. */
+export const placeOf = (index) => ({ in: index === collection.name ? "" : index });
 
 /** Each arrow key in the menu of collections opens another, and must leave the focus there. */
 export const isChoosing = () => document.activeElement === byId("index");

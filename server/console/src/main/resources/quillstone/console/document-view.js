@@ -50,18 +50,19 @@ export const documentView = {
 
 /** By a search, since only that marks matches. Words that cannot be searched cost just the marks. */
 async function fetchDocument() {
-  const [{ name, indices }, { doc, in: index }] = [collection, address];
+  const [{ name }, { doc, in: index }] = [collection, address];
   const ask = (should, highlight) => fetchFrom(name, "_search",
-    { query: { bool: { filter: { ids: { values: [doc] } }, should } }, highlight, version: true, size: MOST_INDICES, timeout: PATIENT });
+    { query: { bool: { filter: { ids: { values: [doc] } }, should } }, highlight, version: true, seq_no_primary_term: true, size: MOST_INDICES, timeout: PATIENT });
   const { hits, coverage } = await ask(wordsQuery(), highlighting(WHOLE))
     .catch((failure) => (failure.status === 400 ? ask() : Promise.reject(failure)));
-  const hit = hits.hits.find(({ _index }) => (index ? _index === index : indices.includes(_index))) ?? (index ? undefined : hits.hits[0]);
+  const only = hits.hits.length === 1 ? hits.hits[0] : undefined;
+  const hit = index ? hits.hits.find(({ _index }) => _index === index) : only;
   if (!hit && coverage.partial) {
     throw clusterFailure(503, { reason: "its shard may be among those that did not answer" });
   }
   // A link may be older than a reindex and a swap.
   const left = !hit && index && !Object.hasOwn(await fetchFrom(name, "_mapping"), index);
-  return { hit: left && hits.hits.length === 1 ? hits.hits[0] : hit, left, others: hits.hits };
+  return { hit: left ? only : hit, left, others: hits.hits };
 }
 
 function clear() {
@@ -75,8 +76,10 @@ function clear() {
 function draw({ hit, left, others }) {
   clear();
   say("document-index", `In ${hit?._index ?? (address.in || collection.name)}`);
-  if (left && !hit) {
-    warn("document-warning", `${address.in} is no longer part of ${collection.name}, where ${others.length || "no"} other documents have this id.`);
+  if (!hit && (left || (!address.in && others.length))) {
+    warn("document-warning", left
+      ? `${address.in} is no longer part of ${collection.name}, where ${others.length || "no"} other documents have this id.`
+      : `${others.length} documents of ${collection.name} have this id, and the address does not say which it means.`);
     byId("document").append(...others.map(({ _index }) => element("p", {}, element("a", { href: linkTo({ in: _index }) }, `The one in ${_index}`))));
     return;
   }

@@ -27,6 +27,7 @@ export const hitsRequest = () => ({
   size: PAGE_SIZE,
   _source: [...collection.titles, ...facts().map(({ path }) => path)],
   version: true,
+  seq_no_primary_term: true,
   track_total_hits: true,
   highlight: highlighting({ number_of_fragments: 2, fragment_size: 160, no_match_size: 160 }),
 });

@@ -6,12 +6,16 @@ import { PATIENT, clusterFailure, fetchFrom } from "./api.js";
 import { collection, homeOf, placeOf } from "./collection.js";
 import { byId, element, redraw, say, warn } from "./dom.js";
 import { cause, mayPass } from "./failures.js";
+import { valuesOf } from "./fields.js";
 import { followErasure, receiptRows } from "./receipt.js";
 
 /** After these, the cluster has written nothing and never will. */
 const REFUSALS = [400, 401, 403, 404, 409, 410, 413, 429, 503];
 
-/** By `keyOf`: `index`, `home`, `id`, `title`, `link`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
+/** A takedown waits no longer than this to learn whether its document has changed. */
+const LOOK_MS = 3000;
+
+/** By `keyOf`: `index`, `home`, `id`, `title`, `titlePath`, `seqNo`, `link`, `reason`, `state` (new, pending, done, refused or unknown) and `seen`. */
 const takedowns = new Map();
 let onOutcome;
 let current;
@@ -58,7 +62,8 @@ function offer(hit, title) {
     takedowns.set(key, { key, index: hit._index, id: hit._id, reason: "", state: "new", seen: true });
   }
   const link = linkTo({ ...TO_HITS, receipt: hit._id, ...placeOf(hit._index) });
-  openDialog(Object.assign(takedowns.get(key), { home: homeOf(hit._index), title, link }));
+  openDialog(Object.assign(takedowns.get(key),
+    { home: homeOf(hit._index), title, titlePath: collection.titleIn(hit._index), seqNo: hit._seq_no, link }));
 }
 
 function openDialog(takedown) {
@@ -93,11 +98,23 @@ async function requireLeadsTo(alias, index) {
   }
 }
 
+/** The id may be another document's by now, which the dialog then names. One that cannot be read is taken down all the same. */
+async function requireUnchanged(takedown) {
+  const { home, id, titlePath, seqNo } = takedown;
+  const present = await fetchFrom(home, "_mget", { ids: [id] }, LOOK_MS).then(({ docs }) => docs?.[0], () => undefined);
+  if (present?.found && present._seq_no !== seqNo) {
+    Object.assign(takedown, { title: valuesOf(present._source).get(titlePath)?.join(", ") ?? id, seqNo: present._seq_no });
+    throw clusterFailure(409, { reason: "it has been edited or replaced", type: "changed" });
+  }
+}
+
 /** As a bulk, since a browser would resolve the ids "." and ".." in a path. */
-async function send({ home, index, id, reason }) {
+async function send(takedown) {
+  const { home, index, id, reason } = takedown;
   if (home !== index) {
     await requireLeadsTo(home, index);
   }
+  await requireUnchanged(takedown);
   const { error, status, items } =
     await fetchFrom(home, `_bulk?timeout=${PATIENT}`, `${JSON.stringify({ takedown: { _id: id, reason } })}\n`);
   const result = items?.[0]?.takedown ?? { error, status };
@@ -107,7 +124,10 @@ async function send({ home, index, id, reason }) {
   return { _index: result._index, _id: id, ...result.receipt };
 }
 
-function outcome({ home, id, state, failure, reason, receipt }) {
+function outcome({ home, id, title, state, failure, reason, receipt }) {
+  if (state === "refused" && failure.type === "changed") {
+    return `${id} was not taken down, since ${failure.message}. Check that you mean “${title}”, and try again.`;
+  }
   switch (state) {
     case "pending": return `Taking ${id} down…`;
     case "refused": return failure.status === 404 ? `${id} was not taken down: ${home} is gone, so search again.`

@@ -207,6 +207,43 @@ class ConsoleIndicesTest extends InBrowser {
   }
 
   @Test
+  void aLinkKeepsItsDocumentWhenItsAliasGainsAnotherOfThatId() throws IOException {
+    admin("PUT /filings-9", "{'settings': {'number_of_shards': 1}, 'aliases': {'filings': {}}}");
+    admin("PUT /filings-9/_doc/1", "{'title': 'An ibis'}");
+    open("admin", "?index=filings", 1);
+    String link = one("#hits a").getDomProperty("href");
+    admin("PUT /filings-10", "{'settings': {'number_of_shards': 1}, 'aliases': {'filings': {}}}");
+    admin("PUT /filings-10/_doc/1", "{'title': 'A jay'}");
+
+    browser.get(link);
+    await(() -> !texts("#document button").isEmpty());
+    assertThat(text("#document-title")).isEqualTo("An ibis");
+
+    browser.get(proxy.url() + "/_console?index=filings&doc=1");
+    await(() -> text("#document-warning").contains("does not say which"));
+    assertThat(texts("#document button")).isEmpty();
+    assertThat(texts("#document a"))
+        .containsExactlyInAnyOrder("The one in filings-9", "The one in filings-10");
+    admin("DELETE /filings-9,filings-10", "");
+  }
+
+  @Test
+  void aTakedownAsksAgainIfItsIdHasBecomeAnotherDocuments() throws IOException {
+    admin("PUT /notes/_doc/kite", "{'title': 'A kite'}");
+    open("clerk", "?index=notes&q=kite", 1);
+    admin("PUT /notes/_doc/kite", "{'title': 'Harbour dues'}");
+
+    one("#hits button").click();
+    one("#reason").sendKeys("sealed", Keys.ENTER);
+    await(() -> text("#takedown").matches("(?s).*(edited or replaced|is taken down).*"));
+    admin("GET /notes/_doc/kite", "");
+    assertThat(text("#takedown-title")).isEqualTo("Harbour dues");
+
+    one("#reason").sendKeys(Keys.ENTER);
+    await(() -> text("#receipt-outcome").contains("is taken down. Its title was “Harbour dues”"));
+  }
+
+  @Test
   void aRetryForTheFacetsLeavesCompleteHitsAlone() throws IOException {
     storeInBoth("dunlin");
     var lists = new AtomicInteger();
