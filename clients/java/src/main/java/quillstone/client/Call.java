@@ -20,7 +20,7 @@ final class Call {
    */
   private static final int MAX_ATTEMPTS = 3;
 
-  /** Any answer to it will do, a refusal too. */
+  /** Any answer of a node shows that it runs, and a 503 that it is not ready. */
   private static final Request PROBE = Request.read("/");
 
   /** Nearly all that the shards get of the standard deadline. */
@@ -99,6 +99,10 @@ final class Call {
     int quiet = isRead() && !isProbe ? router.startEarlyProbe(nowNanos) : Router.NONE;
     if (quiet != Router.NONE) {
       sendProbe(quiet);
+    }
+    int doubted = isProbe ? Router.NONE : router.readiness().startCheck(nowNanos);
+    if (doubted != Router.NONE) {
+      sendProbe(doubted);
     }
   }
 
@@ -437,6 +441,7 @@ final class Call {
       boolean vouches = response.status() == UNAVAILABLE || response.status() == NOT_FOUND;
       if (!isRead() && vouches && !response.isFromCluster()) {
         failed("status " + response.status() + " came from something other than the cluster", true);
+        router.readiness().suspect(coordinator);
         return;
       }
       long nowNanos = nowNanos();
@@ -444,7 +449,10 @@ final class Call {
       delivered++;
       tellRouter(response, nowNanos);
       boolean waiting = false;
-      if (response.status() == UNAVAILABLE || response.status() == TOO_MANY_REQUESTS) {
+      if (response.isGatewayFailure() && isRead()) {
+        response = refusal = Objects.requireNonNullElse(refusal, response);
+        waiting = keepTrying(nowNanos);
+      } else if (response.status() == UNAVAILABLE || response.status() == TOO_MANY_REQUESTS) {
         // Retrying a 429 would mostly feed the overload, but it does not beat an attempt that is
         // still awaited. A node that has just woken gives one to every write, with no overload.
         refusal = response;
@@ -474,11 +482,20 @@ final class Call {
     }
 
     private void tellRouter(Response response, long nowNanos) {
+      if (response.isGatewayFailure()) {
+        router.failed(coordinator, startNanos, nowNanos);
+        router.readiness().found(coordinator, false);
+        return;
+      }
       if (isProbe) {
         router.answeredProbe(coordinator, startNanos, nowNanos);
+        router.readiness().found(coordinator, response.status() != UNAVAILABLE);
         return;
       }
       router.answered(coordinator, startNanos, nowNanos);
+      if (!isRead() && response.hasServerError()) {
+        router.readiness().suspect(coordinator);
+      }
       if (isRead() && !result.isDone()) {
         boolean refused =
             response.status() == TOO_MANY_REQUESTS || response.status() == UNAVAILABLE;

@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,16 +104,29 @@ public record ClientOptions(
    */
   public ClientOptions withCredentials(@Nullable Path certificate, @Nullable Path keyFile)
       throws IOException {
-    return (certificate == null ? this : trusting(readText(certificate)))
+    return (certificate == null ? this : trusting(readText(certificate), certificate.toString()))
         .withApiKey(keyFile == null ? apiKey : readKey(keyFile));
   }
 
   /** Trusts the certificates in this PEM text, and no others. */
   public ClientOptions trusting(String pem) throws IOException {
-    return withTls(
-        SslContextBuilder.forClient()
-            .trustManager(new ByteArrayInputStream(pem.getBytes(UTF_8)))
-            .build());
+    return trusting(pem, "the text");
+  }
+
+  private ClientOptions trusting(String pem, String origin) throws IOException {
+    X509Certificate[] trusted;
+    try {
+      trusted =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
+              .toArray(X509Certificate[]::new);
+    } catch (CertificateException e) {
+      throw new IOException(origin + " is not a PEM certificate: " + e.getMessage(), e);
+    }
+    if (trusted.length == 0) {
+      throw new IOException(origin + " has no certificate");
+    }
+    return withTls(SslContextBuilder.forClient().trustManager(trusted).build());
   }
 
   private static String readKey(Path file) throws IOException {

@@ -1,5 +1,6 @@
 package quillstone.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -24,6 +25,16 @@ public record Response(int status, byte[] body) {
   /** Whether the status is 2xx. */
   public boolean ok() {
     return status / 100 == 2;
+  }
+
+  /** Whether a proxy says that the node failed or gave no answer. No node sends 502 or 504. */
+  public boolean isGatewayFailure() {
+    return status == 502 || status == 504;
+  }
+
+  /** Whether it, or an item of its bulk, seems to have a status of 500 or more. */
+  boolean hasServerError() {
+    return status >= 500 || new String(body, ISO_8859_1).contains("\"status\":50");
   }
 
   /**

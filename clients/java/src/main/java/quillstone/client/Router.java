@@ -90,6 +90,7 @@ final class Router {
   }
 
   private final Coordinator[] coordinators;
+  private final Readiness readiness;
   private final boolean hedging;
   private final RandomGenerator random;
   private final AtomicLong hedges = new AtomicLong();
@@ -105,10 +106,15 @@ final class Router {
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
     this.coordinators = new Coordinator[coordinatorCount];
+    this.readiness = new Readiness(coordinatorCount);
     var troubles = new Troubles();
     Arrays.setAll(coordinators, _ -> new Coordinator(troubles.new Account()));
     this.hedging = hedging && coordinatorCount > 1;
     this.random = random;
+  }
+
+  Readiness readiness() {
+    return readiness;
   }
 
   boolean hedging() {
@@ -364,7 +370,7 @@ final class Router {
     int best = NONE;
     for (int step = 0, willing = 0; step < coordinators.length && willing < 2; step++) {
       int i = (start + step) % coordinators.length;
-      if (!tried.get(i) && !isSilent(i, nowNanos)) {
+      if (!tried.get(i) && !readiness.avoids(i) && !isSilent(i, nowNanos)) {
         best = best == NONE ? i : lessBusy(best, i, nowNanos);
         willing += coordinators[i].isRefusing(nowNanos) ? 0 : 1;
       }
@@ -377,6 +383,9 @@ final class Router {
   }
 
   private int laterHeard(int a, int b, long nowNanos) {
+    if (a != NONE && readiness.avoids(a) != readiness.avoids(b)) {
+      return readiness.avoids(a) ? b : a;
+    }
     if (a == NONE || coordinators[b].lastAnswer > coordinators[a].lastAnswer) {
       return b;
     }

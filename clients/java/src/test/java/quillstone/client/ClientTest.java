@@ -23,9 +23,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +108,69 @@ class ClientTest {
     client.send(page).join();
 
     assertThat(numbers.getFirst()).isEqualTo(numbers.get(1)).isNotEqualTo(numbers.get(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {502, 504})
+  void aReadGoesElsewhereIfAProxySaysThatItsNodeIsDead(int status) throws IOException {
+    var nodes = List.of(server(reply(status, "<html>")), server(status(200)));
+    client = new Client(ClientOptions.of(nodes).withHedging(false));
+
+    for (int i = 0; i < 40; i++) {
+      assertThat(client.get("a").join().status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"502 | <html>", "200 | {\"items\":[{\"index\":{\"status\":503}}]}"})
+  void writesAvoidACoordinatorThatCannotServeUntilItIsReady(int status, String body)
+      throws IOException {
+    var broken = new AtomicBoolean(true);
+    HttpHandler unready = reply(status == 200 ? 503 : status, REFUSAL);
+    HttpHandler failing =
+        exchange -> {
+          boolean probe = exchange.getRequestMethod().equals("GET");
+          (broken.get() ? (probe ? unready : reply(status, body)) : reply(200, "mended"))
+              .handle(exchange);
+        };
+    client = new Client(ClientOptions.of(List.of(server(failing), server(reply(200, "sound")))));
+    Supplier<String> write = () -> client.bulk(SOURCE).join().text();
+
+    // By chance alone, so many in a row would take longer than the test may.
+    for (int inARow = 0; inARow < 40; ) {
+      inARow = write.get().equals("sound") ? inARow + 1 : 0;
+    }
+    broken.set(false);
+
+    assertThat(Stream.generate(write).anyMatch("mended"::equals)).isTrue();
+  }
+
+  @Test
+  void aCertificateMayHaveTrailingSpacesAndABadOneIsNamed(@TempDir Path folder) throws IOException {
+    String pem =
+        """
+        -----BEGIN CERTIFICATE-----
+        MIIBdDCCARugAwIBAgIUXonKf6T2T777YAvG4L7MDsLRBsYwCgYIKoZIzj0EAwIw
+        DzENMAsGA1UEAwwEdGVzdDAgFw0yNzAxMTAxNzI0NTlaGA8yMTI2MTIxNzE3MjQ1
+        OVowDzENMAsGA1UEAwwEdGVzdDBZMBMGByqGSM49AgEGCCqGSM49AwEHA0IABLpL
+        vVlsp8tivAE648ahFTbPMktbuE2VS72ZpBRMlkLLq1fjSwcJmnwtRHGrXld/q08l
+        1yYEfk+tG2v8A5Qer5WjUzBRMB0GA1UdDgQWBBSDRlz7+QV39OuDroe2P6VDD9j5
+        LTAfBgNVHSMEGDAWgBSDRlz7+QV39OuDroe2P6VDD9j5LTAPBgNVHRMBAf8EBTAD
+        AQH/MAoGCCqGSM49BAMCA0cAMEQCIAtLel5XU3fjl45v5Rv3lcz0OzK/ZLxyc04S
+        cYK7DUhmAiBpmU9Lo4Rn7ImMVdtToimXPbTxbianjD1BBLklY+UlyA==
+        -----END CERTIFICATE-----
+        """;
+    Path spaced = Files.writeString(folder.resolve("spaced.pem"), pem.replace("\n", " \r\n"));
+    ClientOptions options = ClientOptions.of(List.of(URI.create("https://localhost")));
+
+    assertThat(options.withCredentials(spaced, null).tls()).isNotNull();
+    for (String text : List.of("", "no certificate")) {
+      Path bad = Files.writeString(folder.resolve("bad.pem"), text);
+      assertThat(catchThrowable(() -> options.withCredentials(bad, null)))
+          .hasMessageContaining("bad.pem");
+    }
   }
 
   @Test

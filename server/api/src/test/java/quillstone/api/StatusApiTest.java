@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import quillstone.api.RawClient.Reply;
 import quillstone.api.status.ClusterStatus;
 import quillstone.api.status.ClusterStatus.Node;
 import quillstone.api.status.FaultsApi;
+import quillstone.api.status.NodesApi;
 import quillstone.api.status.StatusApi;
 import quillstone.http.Access;
 import quillstone.http.Caller;
@@ -47,6 +49,8 @@ class StatusApiTest {
             completedFuture(
                 new ClusterStatus.Snapshot(Served.COLLECTION, nodes, List.of("w"), problems));
     served.server.serve(StatusApi.routes(new NodeId("n1"), status));
+    served.server.serve(
+        new NodesApi(new NodeId("n1"), status, _ -> completedFuture(Map.of())).routes());
     served.server.serve(StatusApi.metrics(() -> "up 1\n"));
   }
 
@@ -171,6 +175,25 @@ class StatusApiTest {
         .endsWith("STARTED", "UNASSIGNED", "INITIALIZING");
     assertThat(client.call("GET /_cat/nodes?v&h=name,state").body())
         .isEqualTo("name state\nn1   up\nn2   down\nn3   up\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/_nodes/_all/http", "/_nodes/stats", "/_cat/nodes", "/_cat/shards"})
+  void anUnknownListOfNodesIsNoEmptyOne(String path) throws IOException {
+    nodes = List.of();
+
+    assertThat(client.call("GET " + path).status()).isEqualTo(503);
+  }
+
+  /** Sniffing clients send nothing to a node whose only role is to manage. */
+  @Test
+  void aCoordinatorNeverLooksLikeADedicatedManager() throws IOException {
+    List<Role> roles = List.of(Role.COORDINATOR, Role.CONTROLLER);
+    var front = new Member(new NodeId("n1"), "r1", roles, "h:1", "http://h:2");
+    nodes = List.of(new Node(front, true, true, ShardSet.EMPTY, ShardSet.EMPTY, ShardSet.EMPTY));
+
+    assertThat(client.call("GET /_nodes/_all/http").at("/nodes/n1/roles"))
+        .hasToString("[\"cluster_manager\",\"ingest\"]");
   }
 
   @Test

@@ -24,7 +24,6 @@ import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
 import quillstone.control.server.Succession;
-import quillstone.control.state.Ancestry;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.ControllerSet;
 import quillstone.control.state.KeptState;

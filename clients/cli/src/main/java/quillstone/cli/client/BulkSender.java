@@ -27,10 +27,6 @@ public final class BulkSender implements AutoCloseable {
 
   private static final int TAKEN_DOWN = 410;
   private static final int OUTCOME_UNKNOWN = 500;
-  private static final List<Integer> GATEWAY_FAILURES = List.of(502, 504);
-
-  /** A node that is full of other bulks leaves this one unread, and its timeout has not begun. */
-  private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
 
   /** What an id had before its put. */
   public enum Earlier {
@@ -60,9 +56,15 @@ public final class BulkSender implements AutoCloseable {
 
   private final Client client;
   private final Tally tally;
+  private final Duration longestSilence;
   private final Lanes<Item> lanes = new Lanes<>(BULK_ACTIONS, this::deliver);
 
   public BulkSender(Client client, Tally tally) {
+    this(client, tally, Patience.LIMIT);
+  }
+
+  BulkSender(Client client, Tally tally, Duration longestSilence) {
+    this.longestSilence = longestSilence;
     this.client = client;
     this.tally = tally;
   }
@@ -122,7 +124,7 @@ public final class BulkSender implements AutoCloseable {
     Response response;
     try {
       Request bulk = bulk(client, items.stream().map(Item::lines).collect(joining()));
-      response = client.send(bulk.withTimeout(LONGEST_WAIT)).join();
+      response = client.sendPatiently(bulk.withTimeout(longestSilence)).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof NoAnswerException silence) {
         throw new IOException(
@@ -130,7 +132,7 @@ public final class BulkSender implements AutoCloseable {
       }
       throw e;
     }
-    if (GATEWAY_FAILURES.contains(response.status())) {
+    if (response.isGatewayFailure()) {
       // The node may still be at work on it, and it would then overtake later lines.
       throw new IOException(
           "a bulk got no answer, so run this again: " + Connection.reason(response));

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import quillstone.client.Request;
+import quillstone.client.Response;
 
 /** Prints a cluster's health and nodes. */
 @Command(
@@ -26,7 +27,8 @@ public final class StatusCommand implements Callable<Integer> {
           health.path("initializing_shards").asInt(),
           health.path("unassigned_shards").asInt());
       health.path("warnings").forEach(warning -> System.out.println(warning.asText()));
-      System.out.print(client.send(Request.read("/_cat/nodes?v")).join().text());
+      Response nodes = client.send(Request.read("/_cat/nodes?v")).join();
+      System.out.print(nodes.ok() ? nodes.text() : Connection.reason(nodes) + "\n");
       return health.path("status").asText().equals("red") ? 1 : 0;
     }
   }

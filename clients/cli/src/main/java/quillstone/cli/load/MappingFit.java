@@ -117,7 +117,10 @@ final class MappingFit {
     }
 
     void value(String path) throws IOException {
-      if (json.hasToken(JsonToken.START_OBJECT)) {
+      if (json.hasToken(JsonToken.START_OBJECT) && holdsSavedSearch(path)) {
+        hasText = true;
+        json.skipChildren();
+      } else if (json.hasToken(JsonToken.START_OBJECT)) {
         while (json.nextToken() == JsonToken.FIELD_NAME) {
           String inner = path.isEmpty() ? json.currentName() : path + "." + json.currentName();
           json.nextToken();
@@ -161,6 +164,10 @@ final class MappingFit {
     }
   }
 
+  private boolean holdsSavedSearch(String path) {
+    return fieldsByPath.getOrDefault(path, List.of()).stream().anyMatch(Field::holdsQueries);
+  }
+
   private static boolean isWordless(Field field, String text) throws BadLineException {
     try {
       return Analyzers.tokens(Analyzers.of(field), text, 1).isEmpty();
@@ -189,6 +196,11 @@ final class MappingFit {
     if (doubtful && Duration.between(Instant.ofEpochMilli(millis), read).abs().toSeconds() == 0) {
       throw new BadLineException(
           "field [%s] would take %s for epoch milliseconds, and date it %s: write it as 2024-03-01, or give the field a [format] in the mapping"
+              .formatted(field.name(), text, read));
+    }
+    if (read.atZone(ZoneOffset.UTC).getYear() > LAST_YEAR) {
+      throw new BadLineException(
+          "field [%s] would date %s as %s: write it as 2024-03-01, or in the unit of the field's [format]"
               .formatted(field.name(), text, read));
     }
   }

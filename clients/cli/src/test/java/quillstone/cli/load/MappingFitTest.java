@@ -1,13 +1,17 @@
 package quillstone.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.api.mapping.MappingJson;
 import quillstone.model.schema.Mapping;
 
 class MappingFitTest {
@@ -68,6 +72,32 @@ class MappingFitTest {
   @ValueSource(strings = {"1920", "1970", "0", "201916800000", "1700000000123", "253402214400000"})
   void takesYearsAndTrueMilliseconds(String date) throws IOException {
     assertThat(plainDate.check(dated(date)).unindexed()).isEmpty();
+  }
+
+  @Test
+  void millisecondsAreRefusedInAFieldOfSeconds() throws IOException {
+    MappingFit seconds =
+        fitOf("{\"published\": {\"type\": \"date\", \"format\": \"epoch_second\"}}");
+
+    assertThat(seconds.check(dated("1709251200")).unindexed()).isEmpty();
+    assertThatIOException()
+        .isThrownBy(() -> seconds.check(dated("1709251200000")))
+        .withMessageContaining("+56134");
+  }
+
+  @Test
+  void aSavedSearchIsFindableAndHasNoFields() throws IOException {
+    MappingFit alerts =
+        fitOf("{\"search\": {\"type\": \"percolator\"}, \"body\": {\"type\": \"text\"}}");
+
+    MappingFit.Words words = alerts.check("{\"search\": {\"match\": {\"body\": \"harbour\"}}}");
+
+    assertThat(words).isEqualTo(new MappingFit.Words(true, Set.of(), false));
+  }
+
+  private static MappingFit fitOf(String properties) {
+    String definition = "{\"mappings\": {\"dynamic\": false, \"properties\": " + properties + "}}";
+    return new MappingFit(MappingJson.parse(definition.getBytes(UTF_8)), "id");
   }
 
   private static String dated(String date) {

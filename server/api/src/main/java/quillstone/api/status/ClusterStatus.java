@@ -3,6 +3,7 @@ package quillstone.api.status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.api.index.IndexSelection;
+import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.http.Request;
 import quillstone.model.cluster.HealthProblem;
@@ -37,6 +38,17 @@ public interface ClusterStatus {
         List<String> warnings,
         List<HealthProblem> problems) {
       this(CollectionCatalog.of(collection), nodes, warnings, problems);
+    }
+
+    /** Refuses to pass ignorance off as a list of no nodes, which a sniffing client would adopt. */
+    Snapshot requireNodes() {
+      if (nodes.isEmpty()) {
+        throw new ApiException(
+            503,
+            "cluster_manager_not_discovered_exception",
+            "no controller answers this node, so the cluster's nodes are unknown here");
+      }
+      return this;
     }
 
     /** What the nodes report is free text, which may name any index or document. */

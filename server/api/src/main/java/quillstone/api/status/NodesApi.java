@@ -74,7 +74,7 @@ public record NodesApi(NodeId self, ClusterStatus status, NodeUsage.Source usage
         .snapshot()
         .thenApplyAsync(
             cluster -> {
-              List<Node> nodes = selection.among(cluster.nodes());
+              List<Node> nodes = selection.among(cluster.requireNodes().nodes());
               return respond(
                   nodes.size(), nodes, (node, json) -> addAddresses(node.member(), sections, json));
             },
@@ -111,7 +111,7 @@ public record NodesApi(NodeId self, ClusterStatus status, NodeUsage.Source usage
                   cluster.catalog().entries().stream()
                       .filter(entry -> IndexNames.permits(request.caller(), entry.name()))
                       .toList();
-              return measure(selection.among(cluster.nodes()), visible, sections);
+              return measure(selection.among(cluster.requireNodes().nodes()), visible, sections);
             },
             Indices.OFF_LOOP);
   }
@@ -178,6 +178,10 @@ public record NodesApi(NodeId self, ClusterStatus status, NodeUsage.Source usage
     }
     if (member.has(Role.CONTROLLER)) {
       roles.add("cluster_manager");
+      // They send nothing to a manager that has no other role.
+      if (member.has(Role.COORDINATOR) && !member.has(Role.DATA)) {
+        roles.add("ingest");
+      }
     }
     json.putObject("attributes")
         .put(

@@ -166,7 +166,8 @@ public final class StatusApi {
   private CompletableFuture<Response> nodes(Request request) {
     return status
         .snapshot()
-        .thenApplyAsync(now -> CatTables.nodes(now).toResponse(request.parameters()), OFF_LOOP);
+        .thenApplyAsync(
+            now -> CatTables.nodes(now.requireNodes()).toResponse(request.parameters()), OFF_LOOP);
   }
 
   private CompletableFuture<Response> shards(Request request) {
@@ -175,7 +176,8 @@ public final class StatusApi {
         .snapshot()
         .thenApplyAsync(
             now ->
-                CatTables.shards(now, now.chosenBy(request), request.answerRoom().newPart())
+                CatTables.shards(
+                        now.requireNodes(), now.chosenBy(request), request.answerRoom().newPart())
                     .toResponse(request.parameters()),
             OFF_LOOP);
   }

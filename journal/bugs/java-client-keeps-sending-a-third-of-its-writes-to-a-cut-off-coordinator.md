@@ -1,0 +1,13 @@
+# The Java client keeps sending a third of its writes to a cut-off coordinator
+
+**Found by** the clients' tester, a model. Case: `java-client-keeps-sending-a-third-of-its-writes-to-a-cut-off-coordinator`.
+
+**Cause.** Only reads were held against a coordinator, and a bulk's items were not looked at.
+
+**Fix.** A write or an item with a status of 500 or more brings a probe of `GET /`. If that gives 503, `Readiness` avoids the coordinator until a later probe succeeds.
+
+**Rejected.** To avoid it at the write's own 503. A shard without a majority gives that at every coordinator, and reads would then have nowhere to hedge.
+
+**Cost.** The answer to each write is scanned once for such a status.
+
+**Test.** `ClientTest.writesAvoidACoordinatorThatCannotServeUntilItIsReady`.
