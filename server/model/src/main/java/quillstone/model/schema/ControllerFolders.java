@@ -13,9 +13,16 @@ import quillstone.model.cluster.NodeId;
  * stayed where it was soon speaks for one that has moved.
  *
  * @param moved the controllers that have moved since one that had stayed last spoke
+ * @param newcomers those whose folders are new since then. They may be part of a copy, and so can
+ *     speak for no other
  */
-public record ControllerFolders(Map<NodeId, Folder> known, List<NodeId> moved) {
-  public static final ControllerFolders NONE = new ControllerFolders(Map.of(), List.of());
+public record ControllerFolders(
+    Map<NodeId, Folder> known, List<NodeId> moved, List<NodeId> newcomers) {
+  public static final ControllerFolders NONE =
+      new ControllerFolders(Map.of(), List.of(), List.of());
+
+  /** So many are believed at first, so that one can speak for the other. */
+  private static final int FOUNDERS = 2;
 
   /**
    * A controller's data folder.
@@ -29,14 +36,21 @@ public record ControllerFolders(Map<NodeId, Folder> known, List<NodeId> moved) {
   public ControllerFolders after(NodeId node, Folder folder) {
     Folder last = known.get(node);
     if (folder.equals(last)) {
-      return moved.contains(node) ? this : new ControllerFolders(known, List.of());
+      return moved.contains(node) || newcomers.contains(node)
+          ? this
+          : new ControllerFolders(known, List.of(), List.of());
     }
-    var all = new TreeMap<>(known);
-    all.put(node, folder);
-    // A new folder knows nothing of the past, so it can speak for no other.
-    boolean doubtful = !moved.isEmpty() || (last != null && last.number == folder.number);
+    var sorted = new TreeMap<>(known);
+    sorted.put(node, folder);
+    Map<NodeId, Folder> all = Collections.unmodifiableMap(sorted);
+    if (!moved.isEmpty() || (last != null && last.number == folder.number)) {
+      return new ControllerFolders(all, with(moved, node), newcomers);
+    }
     return new ControllerFolders(
-        Collections.unmodifiableMap(all),
-        doubtful ? Stream.concat(moved.stream(), Stream.of(node)).distinct().toList() : moved);
+        all, moved, known.size() < FOUNDERS ? newcomers : with(newcomers, node));
+  }
+
+  private static List<NodeId> with(List<NodeId> nodes, NodeId another) {
+    return Stream.concat(nodes.stream(), Stream.of(another)).distinct().toList();
   }
 }

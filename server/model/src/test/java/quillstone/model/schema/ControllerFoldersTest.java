@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.schema.ControllerFolders.Folder;
@@ -24,6 +25,23 @@ class ControllerFoldersTest {
 
     assertThat(copy.after(A, new Folder(1, 11)).after(C, new Folder(4, 41)).moved())
         .containsExactly(A, B, C);
+  }
+
+  @Test
+  void anEmptyFolderThatReportsFirstDoesNotSpeakForTheCopiedOnes() {
+    ControllerFolders settled = real.after(A, new Folder(1, 10));
+    for (NodeId empty : List.of(C, new NodeId("spare"))) {
+      ControllerFolders copy = settled.after(empty, new Folder(4, 41)).after(A, new Folder(1, 11));
+
+      assertThat(copy.after(empty, new Folder(4, 41)).moved()).containsExactly(A);
+    }
+  }
+
+  @Test
+  void aReplacementSpeaksForOthersOnceOneThatStayedHasSpoken() {
+    ControllerFolders replaced = real.after(C, new Folder(4, 41)).after(B, new Folder(2, 20));
+
+    assertThat(replaced.after(A, new Folder(1, 11)).after(C, new Folder(4, 41)).moved()).isEmpty();
   }
 
   @Test
