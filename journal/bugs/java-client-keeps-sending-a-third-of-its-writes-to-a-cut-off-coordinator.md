@@ -4,7 +4,7 @@
 
 **Cause.** Only reads were held against a coordinator, and a bulk's items were not looked at.
 
-**Fix.** A write or an item with a status of 500 or more brings a probe of `GET /`. If that gives 503, `Readiness` avoids the coordinator until a later probe succeeds.
+**Fix.** A second write in a row with a status of 500 or more, of its own or of an item, brings a probe of `GET /`. If that gives 503, `Readiness` avoids the coordinator until a later probe succeeds.
 
 **Rejected.** To avoid it at the write's own 503. A shard without a majority gives that at every coordinator, and reads would then have nowhere to hedge.
 

@@ -441,7 +441,7 @@ final class Call {
       boolean vouches = response.status() == UNAVAILABLE || response.status() == NOT_FOUND;
       if (!isRead() && vouches && !response.isFromCluster()) {
         failed("status " + response.status() + " came from something other than the cluster", true);
-        router.readiness().suspect(coordinator);
+        router.readiness().wrote(coordinator, /* failed= */ true);
         return;
       }
       long nowNanos = nowNanos();
@@ -493,8 +493,8 @@ final class Call {
         return;
       }
       router.answered(coordinator, startNanos, nowNanos);
-      if (!isRead() && response.hasServerError()) {
-        router.readiness().suspect(coordinator);
+      if (!isRead()) {
+        router.readiness().wrote(coordinator, response.hasServerError());
       }
       if (isRead() && !result.isDone()) {
         boolean refused =

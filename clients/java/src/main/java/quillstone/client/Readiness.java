@@ -12,6 +12,7 @@ final class Readiness {
   static final long RECHECK_NANOS = 1_000_000_000;
 
   private final BitSet unready = new BitSet();
+  private final BitSet failedLastWrite = new BitSet();
   private final BitSet toCheck = new BitSet();
   private final BitSet everChecked = new BitSet();
   private final long[] checkedAtNanos;
@@ -25,9 +26,12 @@ final class Readiness {
     return unready.get(index) && unready.cardinality() < checkedAtNanos.length;
   }
 
-  /** It has failed a write, which may as well be the fault of the write's shard. */
-  void suspect(int index) {
-    toCheck.set(index);
+  /** Two failures in a row bring a probe, as they may as well be the fault of their shards. */
+  void wrote(int index, boolean failed) {
+    if (failed && failedLastWrite.get(index)) {
+      toCheck.set(index);
+    }
+    failedLastWrite.set(index, failed);
   }
 
   void found(int index, boolean ready) {

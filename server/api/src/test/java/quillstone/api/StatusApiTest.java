@@ -180,6 +180,8 @@ class StatusApiTest {
   @ParameterizedTest
   @CsvSource({"/_nodes/_all/http", "/_nodes/stats", "/_cat/nodes", "/_cat/shards"})
   void anUnknownListOfNodesIsNoEmptyOne(String path) throws IOException {
+    served.server.ready();
+    assertThat(client.call("GET " + path).status()).isEqualTo(200);
     nodes = List.of();
 
     assertThat(client.call("GET " + path).status()).isEqualTo(503);
@@ -188,6 +190,7 @@ class StatusApiTest {
   /** Sniffing clients send nothing to a node whose only role is to manage. */
   @Test
   void aCoordinatorNeverLooksLikeADedicatedManager() throws IOException {
+    served.server.ready();
     List<Role> roles = List.of(Role.COORDINATOR, Role.CONTROLLER);
     var front = new Member(new NodeId("n1"), "r1", roles, "h:1", "http://h:2");
     nodes = List.of(new Node(front, true, true, ShardSet.EMPTY, ShardSet.EMPTY, ShardSet.EMPTY));
