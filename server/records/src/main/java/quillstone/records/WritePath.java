@@ -1,5 +1,6 @@
 package quillstone.records;
 
+import quillstone.records.lineage.PartingGate;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.LongSupplier;
@@ -56,6 +57,8 @@ public final class WritePath {
     // A takedown is at the required standbys before it is acknowledged.
     path = new StandbyDocuments(path, id, means.standbys(), service::catalog, nanos);
     if (entrance == Entrance.CLIENT) {
+      // No takedown is acknowledged that a move of its alias leaves behind.
+      path = new PartingGate(path, entry, service);
       // A copy that is being swapped in has each version before an answer shows it.
       path = new FollowedDocuments(path, entry, service, service.indices());
       // It takes writes only once the old index takes none under that name.

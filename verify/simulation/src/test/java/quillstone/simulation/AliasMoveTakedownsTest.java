@@ -1,5 +1,9 @@
 package quillstone.simulation;
 
+import static quillstone.testkit.world.Delay.MILLIS;
+import quillstone.model.document.Documents;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.X;
@@ -187,6 +191,41 @@ class AliasMoveTakedownsTest {
     assertThat(write("other", script.takedown())).isInstanceOf(Outcome.Written.class);
 
     assertThat(isLiveIn("new")).isFalse();
+  }
+
+  /** The takedown begins so long after the move, whose command waits for it if that is odd. */
+  @ParameterizedTest
+  @MethodSource("delays")
+  void aMoveToTwoLineagesAndATakedownNeverBothSucceed(int millis) {
+    createBoth();
+    var spec = new CollectionSpec("other", 1, Mapping.DEFAULT);
+    script.world.await(service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
+    script.world.runFor(SECONDS);
+    Documents old = service(X).documentsOf(entry("old"), CollectionService.Entrance.CLIENT);
+    List<Alias.Action> actions =
+        List.of(
+            new Alias.Remove(entry("old").id(), "current"),
+            new Alias.Add(entry("new").id(), "current", "", null),
+            new Alias.Add(entry("other").id(), "current", "", null));
+    Fabric.Rule late =
+        script.fabric.hold(sent -> MessageKind.payload(sent).toString().contains("Rename"));
+    CompletableFuture<Boolean> move = service(Y).changeAliases(actions, false, TERMS);
+    script.world.runFor(millis * MILLIS);
+    var takedown = old.write(List.of(script.takedown()), 5 * SECONDS);
+    script.world.runFor(millis % 2 * 300 * MILLIS);
+    late.lift();
+    script.await(() -> move.isDone() && takedown.isDone());
+
+    assertThat(takedown.join().getFirst() instanceof Outcome.Written)
+        .as("the takedown is acknowledged")
+        .matches(acknowledged -> !acknowledged || move.isCompletedExceptionally());
+    assertThat(millis % 2 == 0 || takedown.join().getFirst() instanceof Outcome.Written).isTrue();
+    script.world.runFor(SECONDS);
+    assertThat(service(Y).catalog().joins()).isEmpty();
+  }
+
+  static IntStream delays() {
+    return IntStream.of(0, 1, 2, 3, 4, 5, 8, 9, 20, 21, 100, 101);
   }
 
   private Fabric.Rule drop(String command) {

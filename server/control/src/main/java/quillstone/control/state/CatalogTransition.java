@@ -245,7 +245,8 @@ final class CatalogTransition implements OffsiteDraft.Views {
 
   private ShardSet begin(BeginJoin begin) {
     var join = new PendingJoin(begin.token(), begin.sides(), nextView(), List.of());
-    return isMade(join) ? ShardSet.EMPTY : record(join);
+    boolean parts = join.isParting() && before.featureVersion() >= FeatureVersion.PARTINGS;
+    return isMade(join) && !parts ? ShardSet.EMPTY : record(join);
   }
 
   /** A put that settles in the new view has a coordinator which knows of the join. */
@@ -470,7 +471,11 @@ final class CatalogTransition implements OffsiteDraft.Views {
       }
     }
     unsettled.remove(lineage);
-    joins.removeIf(join -> !join.isHold() && isMade(join) && !isSettling(join));
+    joins.removeIf(
+        join ->
+            join.isParting()
+                ? partiesTo(join).isEmpty()
+                : !join.isHold() && isMade(join) && !isSettling(join));
     release(hold -> outlasts(lineage, hold));
     return ShardSet.unionOf(members, CollectionEntry::shards);
   }

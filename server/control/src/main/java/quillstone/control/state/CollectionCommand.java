@@ -280,6 +280,8 @@ public sealed interface CollectionCommand {
    * @param forced whether a name may pass to a collection that lacks writes
    * @param caughtUp the copies that lack nothing, as they were when their catch-up began
    * @param seen unless it is null, it must still hold. It is ignored before feature version 9
+   * @param parted the revision that each lineage must still have, which an alias leaves because it
+   *     had no takedown. None is given before feature version 9
    */
   @Tag(11)
   record Rename(
@@ -287,16 +289,31 @@ public sealed interface CollectionCommand {
       boolean separate,
       boolean forced,
       List<Copy> caughtUp,
-      @Added(1) @Nullable NamesSeen seen)
+      @Added(1) @Nullable NamesSeen seen, @Added(2) Map<Integer, Long> parted)
       implements CollectionCommand {
     public Rename(
         List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp) {
       this(actions, separate, forced, caughtUp, null);
     }
 
-    /** Whether the names no longer stand as they did when its actions were chosen. */
+    public Rename(
+        List<Alias.Action> actions,
+        boolean separate,
+        boolean forced,
+        List<Copy> caughtUp,
+        @Nullable NamesSeen seen) {
+      this(actions, separate, forced, caughtUp, seen, Map.of());
+    }
+
+    public Rename partingFrom(Map<Integer, Long> revisions) {
+      return new Rename(actions, separate, forced, caughtUp, seen, revisions);
+    }
+
+    /** Whether the names or lineages no longer stand as they did when it was made. */
     public boolean isOutdatedIn(CollectionCatalog catalog) {
-      return seen != null && !seen.equals(NamesSeen.of(actions, catalog));
+      return (seen != null && !seen.equals(NamesSeen.of(actions, catalog)))
+          || parted.entrySet().stream()
+              .anyMatch(each -> catalog.revisionOf(each.getKey()) != each.getValue());
     }
 
     public Rename(List<Alias.Action> actions, boolean separate) {

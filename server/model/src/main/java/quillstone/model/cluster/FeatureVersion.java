@@ -78,6 +78,9 @@ public final class FeatureVersion {
   /** From here on a change of aliases is rejected if those that it was chosen by have changed. */
   public static final int NAMES_SEEN = 9;
 
+  /** From here on a takedown ends a move of an alias that would leave it behind. */
+  public static final int PARTINGS = 9;
+
   /** From here on a refused reindex is on record even if one of its two sides is unknown. */
   public static final int REFUSED_COPIES = 9;
 

@@ -11,6 +11,9 @@ import quillstone.model.wire.Added;
  * <p>A <i>hold</i> has one side. It stands for takedowns that a restore of an earlier release
  * brings to that lineage.
  *
+ * <p>A <i>parting</i> has one side and holds no id. An alias is about to leave those collections,
+ * which it may only while they have no takedown.
+ *
  * @param token tells it from any other
  * @param sides the ids of the members that each lineage had
  * @param view in which its coordinator last said that it goes on
@@ -20,6 +23,10 @@ public record PendingJoin(
     long token, List<List<Integer>> sides, long view, @Added(1) List<Integer> held) {
   public boolean isHold() {
     return !held.isEmpty();
+  }
+
+  public boolean isParting() {
+    return sides.size() == 1 && !isHold();
   }
 
   public boolean holds(int digest) {

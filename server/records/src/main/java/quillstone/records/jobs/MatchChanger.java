@@ -73,13 +73,45 @@ final class MatchChanger {
     return obstacles;
   }
 
-  private void act(Index readAt, Map<String, Change> read, Map<String, Outcome> obstacles) {
-    Set<String> matching = new HashSet<>(matches.among(List.copyOf(read.keySet())));
+  private void act(Index readAt, Map<String, Change> all, Map<String, Outcome> obstacles) {
+    Map<String, Boolean> found = matches.among(all.values());
+    Set<String> matching = found.keySet();
     Index index = matches.after(readAt);
+    Map<String, Change> read = withoutUnsettled(index, all, found, obstacles);
     // Indexing a document again changes no source, and is what clears a suspect.
     Map<String, Change> cleared =
         action == Action.PUT ? read : cleared(index, read, matching, obstacles);
     send(index, writesFor(index, cleared, matching), obstacles);
+  }
+
+  /**
+   * Leaves out those that still stand, though the search has found another version. If one has been
+   * written since, the write's condition refuses it.
+   */
+  private Map<String, Change> withoutUnsettled(
+      Index index,
+      Map<String, Change> read,
+      Map<String, Boolean> found,
+      Map<String, Outcome> obstacles) {
+    List<String> doubtful =
+        read.values().stream()
+            .filter(it -> it.action() == Action.PUT && !found.getOrDefault(it.key().id(), true))
+            .map(it -> it.key().id())
+            .toList();
+    if (doubtful.isEmpty()) {
+      return read;
+    }
+    Retries.found(
+            doubtful, index.documents().getWithoutSources(doubtful, retries.leftNanos()), obstacles)
+        .forEach(
+            (id, now) -> {
+              if (now.version().writeId() == requireNonNull(read.get(id)).version().writeId()) {
+                obstacles.put(id, MatchReader.UNSETTLED);
+              }
+            });
+    var settled = new LinkedHashMap<>(read);
+    settled.keySet().removeAll(obstacles.keySet());
+    return settled;
   }
 
   /** Leaves out the matches that a field which was added after them might have excluded. */

@@ -25,6 +25,10 @@ public final class MatchReader implements DocumentSource {
   private static final Outcome REWRITTEN =
       new Outcome.Refused(Outcome.Reason.OVERLOADED, "a document keeps changing");
 
+  /** For an id that the search has found by another version than a majority has. */
+  static final Outcome UNSETTLED =
+      new Outcome.Refused(Outcome.Reason.NO_MAJORITY, "the replicas differ on a document");
+
   private final Matches matches;
   private final JobProgress job;
   private final Map<String, Integer> looks = new HashMap<>();
@@ -68,15 +72,12 @@ public final class MatchReader implements DocumentSource {
             ids, retries, obstacles, read -> use.accept(matching(index, read, retries, obstacles)));
   }
 
-  /** A version matches if it was read both before the search that found its id, and after. */
+  /** A version matches if the search has found it, and it is still there afterwards. */
   private Map<String, Change> matching(
       Index index, Map<String, Change> read, Retries retries, Map<String, Outcome> obstacles) {
-    List<String> ids =
-        matches.among(
-            read.values().stream()
-                .filter(change -> change.action() == Action.PUT)
-                .map(change -> change.key().id())
-                .toList());
+    Map<String, Boolean> found =
+        matches.among(read.values().stream().filter(it -> it.action() == Action.PUT).toList());
+    List<String> ids = List.copyOf(found.keySet());
     for (int i = ids.size(); i < read.size(); i++) {
       job.count(JobProgress.Count.NOOPS);
     }
@@ -93,9 +94,11 @@ public final class MatchReader implements DocumentSource {
           if (now == null) {
             return;
           }
-          if (now.version().writeId() != before.version().writeId()
-              && looks.merge(id, 1, Integer::sum) < MAX_LOOKS) {
-            obstacles.put(id, REWRITTEN);
+          boolean rewritten = now.version().writeId() != before.version().writeId();
+          if (rewritten
+              ? looks.merge(id, 1, Integer::sum) < MAX_LOOKS
+              : !found.getOrDefault(id, false)) {
+            obstacles.put(id, rewritten ? REWRITTEN : UNSETTLED);
             return;
           }
           ApiException refusal = late.refusalOf(before);

@@ -1,5 +1,10 @@
 package quillstone.records.jobs;
 
+import quillstone.model.document.Change;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.Map;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -111,12 +116,26 @@ public final class Matches {
     return (long) matches * MATCH_BYTES;
   }
 
-  /** Those of the ids that match now. */
-  List<String> among(List<String> ids) {
+  /**
+   * Those of the versions whose ids match now, each with whether that very version was found. The
+   * one replica that is searched may have another, even one that no majority will ever have.
+   */
+  Map<String, Boolean> among(Collection<Change> read) {
+    Map<String, Long> seqNos = new LinkedHashMap<>();
+    read.forEach(change -> seqNos.put(change.key().id(), change.version().seqNo()));
+    List<String> ids = List.copyOf(seqNos.keySet());
     UnaryOperator<Query> both =
         query ->
             new Query.Bool(List.of(), List.of(), List.of(new Query.Ids(ids), query), List.of(), 0);
-    return ids.isEmpty() ? ids : page(both, ids.size(), null, null, new Retries());
+    Fetch revisions = Fetch.NOTHING.withRevisions(true);
+    Function<Query, Search> search =
+        query -> new Search(both.apply(query), ids.size(), BY_ID, null, 0, List.of(), revisions);
+    var found = new LinkedHashMap<String, Boolean>();
+    for (Hit hit : ids.isEmpty() ? List.<Hit>of() : search(search, new Retries()).hits()) {
+      var revision = hit.revision();
+      found.put(hit.id(), revision != null && Objects.equals(seqNos.get(hit.id()), revision.seqNo()));
+    }
+    return found;
   }
 
   /**

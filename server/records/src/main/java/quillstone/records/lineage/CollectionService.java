@@ -1,5 +1,6 @@
 package quillstone.records.lineage;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.InstantSource;
@@ -244,7 +245,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
                         .map(Alias.Action::collection)
                         .toList()))
         .thenCompose(_ -> call.finishTakedownsBefore(actions))
-        .thenCompose(_ -> call.rename(rename))
+        .thenCompose(_ -> call.renameUnlessTakedownsStay(rename))
         .exceptionally(
             failure -> {
               throw call.explain(failure);
@@ -418,9 +419,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
         if (move.plain()) {
           unite(unions, List.of(move.from().getFirst(), move.to().getFirst()));
         } else {
-          List<CollectionEntry> left = membersOf(catalog, move.from());
-          steps =
-              steps.thenCompose(_ -> requireNoTakedown(left, member -> refusalOf(move, member)));
+          steps = steps.thenCompose(_ -> requireNoneLeftBy(move, catalog));
         }
       }
       if (!separate) {
@@ -518,20 +517,64 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
           : action instanceof Alias.Remove remove && catalog.withAlias(remove.alias()).size() > 1;
     }
 
-    CompletableFuture<Boolean> rename(CollectionCommand.Rename rename) {
+    /** A takedown may have come since {@link #prepare} looked, and another may yet. */
+    CompletableFuture<Boolean> renameUnlessTakedownsStay(CollectionCommand.Rename rename) {
+      CollectionCatalog catalog = catalog();
+      boolean heeded =
+          !rename.separate()
+              && means.controllers.state().featureVersion() >= FeatureVersion.PARTINGS
+              && !rename.isOutdatedIn(catalog);
+      List<AliasChange.Move> moves =
+          heeded
+              ? new AliasChange(catalog, rename.actions(), Long.MAX_VALUE)
+                  .movesWithWrites().stream().filter(move -> !move.plain()).toList()
+              : List.of();
+      List<Integer> ids =
+          idsOf(catalog, moves.stream().flatMap(move -> move.from().stream()).collect(toSet()));
+      if (ids.isEmpty()) {
+        return give(rename).thenCompose(this::publishAll);
+      }
+      return joins
+          .whileParting(
+              ids,
+              () -> {
+                CompletableFuture<?> steps = completedFuture(ids);
+                for (int id : ids) {
+                  steps = steps.thenCompose(_ -> fence(id)).thenAccept(Call::requireFenced);
+                }
+                for (AliasChange.Move move : moves) {
+                  steps = steps.thenCompose(_ -> requireNoneLeftBy(move, catalog));
+                }
+                return steps.thenCompose(_ -> give(rename.partingFrom(catalog.revisionsOf(ids))));
+              })
+          .thenCompose(this::publishAll);
+    }
+
+    private static void requireFenced(boolean fenced) {
+      if (!fenced) {
+        throw new ApiException(
+            503,
+            "unavailable_shards_exception",
+            "an index that the alias would leave has a shard with no majority in reach: send the request again");
+      }
+    }
+
+    private CompletableFuture<?> requireNoneLeftBy(AliasChange.Move move, CollectionCatalog catalog) {
+      return requireNoTakedown(membersOf(catalog, move.from()), member -> refusalOf(move, member));
+    }
+
+    private CompletableFuture<ShardSet> give(CollectionCommand.Rename rename) {
       return orders
           .give(
               isUpgraded()
                   ? rename
                   : new CollectionCommand.UncheckedRename(
-                      rename.actions(), rename.separate(), Map.of()))
-          .thenCompose(
-              changed ->
-                  publish(
-                      catalog().entries().stream()
-                          .map(CollectionEntry::id)
-                          .filter(changed::contains)
-                          .toList()));
+                      rename.actions(), rename.separate(), Map.of()));
+    }
+
+    private CompletableFuture<Boolean> publishAll(ShardSet changed) {
+      return publish(
+          catalog().entries().stream().map(CollectionEntry::id).filter(changed::contains).toList());
     }
 
     CompletableFuture<Boolean> publish(List<Integer> ids) {

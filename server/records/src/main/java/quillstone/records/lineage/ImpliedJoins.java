@@ -95,6 +95,20 @@ public final class ImpliedJoins {
                 : made);
   }
 
+  /**
+   * Runs the steps while it is on record that an alias is to leave these collections. See {@link
+   * PartingGate}.
+   *
+   * @param steps give a command that the controllers reject unless the lineages still have the
+   *     revisions that they had before this call
+   */
+  <T> CompletableFuture<T> whileParting(List<Integer> ids, Supplier<CompletableFuture<T>> steps) {
+    var begin = new BeginJoin(tokens.incrementAndGet(), List.of(ids));
+    CompletableFuture<T> done = orders.giveRepeatable(begin).thenCompose(_ -> steps.get());
+    loop.execute(() -> renewUntil(done, begin));
+    return done.handle((_, _) -> true).thenCompose(_ -> end(begin.token())).thenCompose(_ -> done);
+  }
+
   public JoinCheck check() {
     return check;
   }
@@ -126,7 +140,8 @@ public final class ImpliedJoins {
     }
   }
 
-  private CompletableFuture<Boolean> end(long token) {
+  /** Gives whether the controllers have taken it. */
+  CompletableFuture<Boolean> end(long token) {
     return orders.giveRepeatable(new EndJoin(token)).handle((_, failure) -> failure == null);
   }
 

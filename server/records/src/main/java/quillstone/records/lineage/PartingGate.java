@@ -1,0 +1,92 @@
+package quillstone.records.lineage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import quillstone.control.state.NameHomes;
+import quillstone.model.document.Action;
+import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.PendingJoin;
+
+/**
+ * Acknowledges no takedown that a move of an alias leaves behind. Thread-safe.
+ *
+ * <p>An alias may leave a lineage with no join only while that has no takedown. The move first
+ * records a {@linkplain PendingJoin#isParting parting}, which begins a view, and then looks. A
+ * takedown that settled before is found, and any other has a coordinator which knows of the parting
+ * or of the move. It ends the one, and after the other it is not acknowledged.
+ *
+ * @param collection as it was when the call's name was looked up
+ */
+public record PartingGate(Documents documents, CollectionEntry collection, CollectionService service)
+    implements ForwardingDocuments {
+  private static final Outcome LEFT_BEHIND =
+      new Outcome.Unknown(
+          "an alias of the index may have moved to another lineage meanwhile: send the takedown again");
+
+  @Override
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    CompletableFuture<List<Outcome>> call = documents.write(writes, terms);
+    if (collection.aliases().isEmpty()
+        || writes.stream().noneMatch(write -> write.action() == Action.TAKEDOWN)) {
+      return call;
+    }
+    return call.thenCompose(
+        outcomes ->
+            endPartings(terms)
+                .thenApply(
+                    ended ->
+                        ended && !hasLostAlias(service.catalog())
+                            ? outcomes
+                            : outcomes.stream().map(PartingGate::withheld).toList()));
+  }
+
+  private CompletableFuture<Boolean> endPartings(WriteTerms terms) {
+    CompletableFuture<Boolean> all = completedFuture(true);
+    for (PendingJoin join : service.catalog().joins()) {
+      if (join.isParting() && join.ids().contains(collection.id())) {
+        all = all.thenCombine(service.joins().end(join.token()), Boolean::logicalAnd);
+      }
+    }
+    return all.completeOnTimeout(false, terms.timeoutNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Whether one, or its writes, has left the collection and leads to another lineage. */
+  private boolean hasLostAlias(CollectionCatalog catalog) {
+    if (catalog.isCurrent(collection)) {
+      return false;
+    }
+    CollectionEntry now = catalog.ownerOf(collection.id());
+    int lineage = (now == null ? collection : now).lineage();
+    for (String alias : collection.aliases().keySet()) {
+      List<CollectionEntry> holders = catalog.withAlias(alias);
+      List<Integer> writers = NameHomes.writersOf(alias, holders);
+      boolean stays = holders.stream().anyMatch(holder -> holder.lineage() == lineage);
+      if (holders.stream()
+          .filter(holder -> holder.lineage() != lineage)
+          .anyMatch(holder -> !stays || (writers.contains(holder.id()) && isLater(holder, alias)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isLater(CollectionEntry holder, String alias) {
+    var held = holder.aliases().get(alias);
+    return held != null && held.since() > collection.revision();
+  }
+
+  private static Outcome withheld(Outcome outcome) {
+    return outcome instanceof Outcome.Written done && done.head().version().takenDown()
+        ? LEFT_BEHIND
+        : outcome;
+  }
+}
