@@ -1,6 +1,5 @@
 package quillstone.records;
 
-import quillstone.records.lineage.PartingGate;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.LongSupplier;
@@ -14,6 +13,7 @@ import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.CollectionService.Entrance;
 import quillstone.records.lineage.JoinGate;
 import quillstone.records.lineage.LineageDocuments;
+import quillstone.records.lineage.PartingGate;
 import quillstone.records.lineage.StandbyDocuments;
 import quillstone.records.reindex.FollowedDocuments;
 import quillstone.records.reindex.HandoverGate;

@@ -1,23 +1,23 @@
 package quillstone.simulation;
 
-import static quillstone.testkit.world.Delay.MILLIS;
-import quillstone.model.document.Documents;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;

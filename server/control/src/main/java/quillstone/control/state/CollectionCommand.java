@@ -289,7 +289,8 @@ public sealed interface CollectionCommand {
       boolean separate,
       boolean forced,
       List<Copy> caughtUp,
-      @Added(1) @Nullable NamesSeen seen, @Added(2) Map<Integer, Long> parted)
+      @Added(1) @Nullable NamesSeen seen,
+      @Added(2) Map<Integer, Long> parted)
       implements CollectionCommand {
     public Rename(
         List<Alias.Action> actions, boolean separate, boolean forced, List<Copy> caughtUp) {

@@ -1,11 +1,10 @@
 package quillstone.records.jobs;
 
-import quillstone.model.document.Change;
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import java.util.Collection;
-import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,6 +15,7 @@ import quillstone.api.query.MappingChange;
 import quillstone.api.query.QueryParser;
 import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
+import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
@@ -133,7 +133,8 @@ public final class Matches {
     var found = new LinkedHashMap<String, Boolean>();
     for (Hit hit : ids.isEmpty() ? List.<Hit>of() : search(search, new Retries()).hits()) {
       var revision = hit.revision();
-      found.put(hit.id(), revision != null && Objects.equals(seqNos.get(hit.id()), revision.seqNo()));
+      found.put(
+          hit.id(), revision != null && Objects.equals(seqNos.get(hit.id()), revision.seqNo()));
     }
     return found;
   }

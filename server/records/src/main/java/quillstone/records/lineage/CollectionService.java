@@ -1,7 +1,7 @@
 package quillstone.records.lineage;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -559,17 +559,17 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       }
     }
 
-    private CompletableFuture<?> requireNoneLeftBy(AliasChange.Move move, CollectionCatalog catalog) {
+    private CompletableFuture<?> requireNoneLeftBy(
+        AliasChange.Move move, CollectionCatalog catalog) {
       return requireNoTakedown(membersOf(catalog, move.from()), member -> refusalOf(move, member));
     }
 
     private CompletableFuture<ShardSet> give(CollectionCommand.Rename rename) {
-      return orders
-          .give(
-              isUpgraded()
-                  ? rename
-                  : new CollectionCommand.UncheckedRename(
-                      rename.actions(), rename.separate(), Map.of()));
+      return orders.give(
+          isUpgraded()
+              ? rename
+              : new CollectionCommand.UncheckedRename(
+                  rename.actions(), rename.separate(), Map.of()));
     }
 
     private CompletableFuture<Boolean> publishAll(ShardSet changed) {

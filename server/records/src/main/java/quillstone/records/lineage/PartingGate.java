@@ -26,7 +26,8 @@ import quillstone.model.schema.PendingJoin;
  *
  * @param collection as it was when the call's name was looked up
  */
-public record PartingGate(Documents documents, CollectionEntry collection, CollectionService service)
+public record PartingGate(
+    Documents documents, CollectionEntry collection, CollectionService service)
     implements ForwardingDocuments {
   private static final Outcome LEFT_BEHIND =
       new Outcome.Unknown(
@@ -72,7 +73,8 @@ public record PartingGate(Documents documents, CollectionEntry collection, Colle
       boolean stays = holders.stream().anyMatch(holder -> holder.lineage() == lineage);
       if (holders.stream()
           .filter(holder -> holder.lineage() != lineage)
-          .anyMatch(holder -> !stays || (writers.contains(holder.id()) && isLater(holder, alias)))) {
+          .anyMatch(
+              holder -> !stays || (writers.contains(holder.id()) && isLater(holder, alias)))) {
         return true;
       }
     }
