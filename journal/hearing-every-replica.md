@@ -38,6 +38,6 @@ A write that got no acknowledgement can be on one replica alone. Six cases had o
 ## Costs and limits
 
 - With all replicas up, each decision takes one more levelling. It was not timed.
-- With one away, a first reindex, a rollover, a restore that joins, a partial swap and a trade get 503 until it is back or replaced. After an explicit `_lineage`, a plain reindex and its swap go on.
+- With one away, a first reindex, a move to an unrelated index, a restore that joins, a partial swap and a trade get 503 until it is back or replaced. After an explicit `_lineage`, a plain reindex and its swap go on.
 - A lineage that an alias may leave only if it has no takedown (`requireNoTakedown`) is listed at one replica, which finds those that were acknowledged.
 - The simulation runs no `CatchUp`, which blocks, so that caller is tested on real processes only.

@@ -25,9 +25,9 @@ Two collections' writes are ordered only by a view that both were moved to. With
 
 | option | against it |
 | --- | --- |
-| Join, with the usual check (chosen) | Indices that number their documents anew now need `lineage=separate`, as they do when a whole alias moves. |
-| Each put looks in the alias's other indices | A year of daily indices costs each put 365 reads. |
-| Refuse if the old index has a takedown | A nightly rollover stops after the first takedown, and a later one is missed. It serves only where the last write index is unknown. |
+| Join, with the usual check | Built first, and undone. The check cannot fail for an empty index, so a script whose indices number their documents anew had unrelated ones erased. I had taken it for the same risk as a whole move's, but here the old index stays in service. |
+| Refuse if the old index has a takedown | A nightly rollover stops after the first takedown, and a later one is missed. |
+| Each put looks in the alias's other lineages (chosen) | A year of daily indices costs each put 365 reads, unless they are joined. It can lose nothing, and covers aliases that were rolled over before the upgrade. |
 
 ## A delete through an alias
 
@@ -37,4 +37,4 @@ It is refused while another index of the alias shows the id. Deleting in all of 
 
 - A put through a rolled-over alias still leaves the earlier index's version, as in OpenSearch.
 - A put that got 500 before a rollover, and is on an absent replica alone, can show after a delete through the alias.
-- A rollover made before the upgrade has joined nothing.
+- A reindex into an alias does not look for the takedowns of its other lineages.

@@ -6,7 +6,7 @@
 
 **Cause.** A delete reaches the write index alone.
 
-**Fix.** It first reads the id in the alias's other indices, through their filters, and gets a 400 that names the one which shows it (`AliasDeletes`). A bulk's deletes do the same.
+**Fix.** It first reads the id in the alias's other indices, through their filters, and gets a 400 that names the one which shows it (`SpanningAlias`). A bulk's deletes do the same.
 
 **Test.** `MovedAliasesTest.noDeleteIsAcknowledgedWhileTheAliasShowsTheDocument`.
 

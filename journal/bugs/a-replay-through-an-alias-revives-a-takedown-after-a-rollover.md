@@ -6,8 +6,8 @@
 
 **Cause.** Lineages were joined only when a name left an index.
 
-**Fix.** A move of the writes joins too, with the usual check (`AliasChange.movesWithWrites`). If the alias had no write index just before, the operator must choose. See [swaps that do not guess](../swaps-that-do-not-guess.md).
+**Fix.** A put or an update through an alias reads the id in each of its other lineages, and gets 410 for a takedown (`SpanningAlias`). That also cures `a-replay-through-an-alias-of-two-lineages-revives-its-takedown-by-query`. The first fix joined the two, and [was undone](a-rollover-of-0-6-now-lets-a-takedown-destroy-an-unrelated-document.md).
 
 **Test.** `MovedAliasesTest.takedownsFollowTheWritesOfARollover`, and the two after it.
 
-**Cost.** A takedown is written to every index of the series, and a rollover copies the takedowns. One whose indices reuse ids needs `lineage=separate`.
+**Cost.** One read for each other lineage of the alias, whose shards must have a majority. An alias of one lineage reads nothing.

@@ -10,4 +10,4 @@
 
 **Test.** `StrandedWritesTest`, with each replica crashed, paused, cut off or on a stalled disk. The mutant is `join-hears-a-majority`.
 
-**Cost.** A first reindex, a rollover and a restore that joins get 503 while a replica of such a side is away. `_lineage` still joins at once.
+**Cost.** A first reindex, a move to an unrelated index and a restore that joins get 503 while a replica of such a side is away. `_lineage` still joins at once.

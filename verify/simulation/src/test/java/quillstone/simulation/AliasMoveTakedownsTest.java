@@ -212,7 +212,7 @@ class AliasMoveTakedownsTest {
     CompletableFuture<Boolean> move = service(Y).changeAliases(actions, false, TERMS);
     script.world.runFor(millis * MILLIS);
     var takedown = old.write(List.of(script.takedown()), 5 * SECONDS);
-    script.world.runFor(millis % 2 * 300 * MILLIS);
+    script.world.runFor(millis % 2 * 300L * MILLIS);
     late.lift();
     script.await(() -> move.isDone() && takedown.isDone());
 

@@ -105,30 +105,62 @@ class MovedAliasesTest {
     calls.ok("POST /_aliases", ROLLOVER.formatted("news"));
 
     assertThat(calls.send("PUT /news/_doc/1", "{}").status()).isEqualTo(410);
-    calls.ok("GET /news/_takedown/1", "");
+    assertThat(calls.send("POST /news/_update/1", "{'doc':{},'doc_as_upsert':true}").status())
+        .isEqualTo(410);
+    assertThat(bulk("news", "{'index':{'_id':'1'}}", "{}", "{'index':{'_id':'2'}}", "{}"))
+        .containsExactly("410", "201");
+    assertThat(calls.ids("news", "")).containsExactly("2");
   }
 
   @Test
-  void evenToAnIndexThatIsCreatedWithThem() {
-    create("born");
-    calls.ok("POST /born/_takedown/1", "");
+  void aRolloverJoinsNothing() {
+    create("terms");
+    calls.ok("POST /_aliases", ROLLOVER.formatted("terms"));
+    calls.ok("PUT /terms/_doc/1", "{}");
 
-    calls.ok("PUT /born-3", "{'aliases':{'born':{'is_write_index':true}}}");
+    calls.ok("POST /terms-2/_takedown/1", "");
 
-    assertThat(calls.send("PUT /born/_doc/1", "{}").status()).isEqualTo(410);
+    assertThat(calls.ids("terms-1", "")).containsExactly("1");
   }
 
   @Test
-  void aRolloverInTwoStepsMustSayWhetherTheyFollow() {
+  void theyFollowOneInTwoStepsToAnIndexThatIsCreatedWithThem() {
     create("steps");
     calls.ok("POST /steps/_takedown/1", "");
     calls.ok("POST /_aliases", ("{'actions':[" + DEMOTE + "]}").formatted("steps"));
-    String promote = ("{'actions':[" + PROMOTE + "]}").formatted("steps");
 
-    assertThat(calls.send("POST /_aliases", promote).text()).contains("_lineage", "separate");
+    calls.ok("PUT /steps-3", "{'aliases':{'steps':{'is_write_index':true}}}");
 
-    calls.ok("POST /_aliases?lineage=separate", promote);
-    calls.ok("PUT /steps/_doc/1", "{}");
+    assertThat(calls.send("PUT /steps/_doc/1", "{}").status()).isEqualTo(410);
+    calls.ok("PUT /steps-3/_doc/1", "{}");
+  }
+
+  @Test
+  void aBulksWriteThroughTheAliasIsJudgedAfterTheActionsAheadOfIt() {
+    create("feed");
+    calls.ok("POST /_aliases", ROLLOVER.formatted("feed"));
+    calls.ok("PUT /feed/_doc/1", "{}");
+
+    assertThat(
+            bulk(
+                "feed",
+                "{'delete':{'_index':'feed-1','_id':'1'}}",
+                "{'delete':{'_id':'1'}}",
+                "{'index':{'_index':'feed-1','_id':'late'}}",
+                "{}",
+                "{'delete':{'_id':'late'}}",
+                "{'takedown':{'_index':'feed-1','_id':'sealed'}}",
+                "{'index':{'_id':'sealed'}}",
+                "{}"))
+        .containsExactly("200", "200", "201", "400", "200", "410");
+  }
+
+  /** Gives each item's status. */
+  private List<String> bulk(String name, String... lines) {
+    return calls
+        .ok("POST /" + name + "/_bulk", String.join("\n", lines) + "\n")
+        .get("items")
+        .findValuesAsText("status");
   }
 
   @Test

@@ -231,7 +231,7 @@ class StandbyTest {
     add("leases").expectSuccess();
     String held = statusOf(second).replaceFirst("(?s).*(standby-leases-\\w+).*", "$1");
     calls.ok(
-        "POST /_aliases?lineage=separate",
+        "POST /_aliases?lineage=separate&catch_up=false",
         "{'actions':[{'remove_index':{'index':'leases'}},{'add':{'index':'unrelated','alias':'leases'}}]}");
 
     assertThat(statusOf(first)).contains("site-b of " + held);

@@ -35,6 +35,9 @@ final class BulkParser {
 
   /** One that can be sent to the index which its name stands for. */
   sealed interface Sendable extends Item {
+    /** As the item gives it. */
+    String name();
+
     Index index();
 
     String id();

@@ -22,8 +22,8 @@ import quillstone.api.document.WriteResult.Failed;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
+import quillstone.http.ApiException;
 import quillstone.http.Caller;
-import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
@@ -35,6 +35,8 @@ final class BulkRun {
   /** Of a bulk that mixes takedowns with other actions, this share of the time is theirs alone. */
   static final int TAKEDOWNS_DIVISOR = 4;
 
+  private static final int MAX_STAGES = 16;
+
   private record Target(int index, String id) {}
 
   private final Indices indices;
@@ -45,6 +47,8 @@ final class BulkRun {
   private final WriteTerms terms;
   private final LongSupplier clock;
   private final long startNanos;
+  private final int[] stages;
+  private int stage;
   private int outdated;
   private long reservedNanos;
 
@@ -64,6 +68,7 @@ final class BulkRun {
     this.items = items;
     this.terms = terms;
     results = new WriteResult[items.size()];
+    stages = BulkStages.of(items, () -> indices.known());
   }
 
   /** Gives the results of the items that are valid in the end, in order. */
@@ -73,6 +78,10 @@ final class BulkRun {
         takedowns > 0 && takedowns < items.stream().filter(Sendable.class::isInstance).count();
     reservedNanos = mixed ? terms.timeoutNanos() / TAKEDOWNS_DIVISOR : 0;
     CompletableFuture<Void> sent = send(1);
+    int lastStage = Math.min(MAX_STAGES, Arrays.stream(stages).max().orElse(0));
+    for (int next = 1; next <= lastStage; next++) {
+      sent = sent.thenComposeAsync(_ -> sendNextStage(), Indices.OFF_LOOP);
+    }
     return (mixed ? sent.thenComposeAsync(_ -> sendTakedownsAlone(), Indices.OFF_LOOP) : sent)
         .thenApply(_ -> Arrays.stream(results).filter(Objects::nonNull).toList());
   }
@@ -146,19 +155,36 @@ final class BulkRun {
     return items.get(place) instanceof Sendable item && item.isTakedown();
   }
 
+  private CompletableFuture<Void> sendNextStage() {
+    stage++;
+    for (int i = 0; stage == MAX_STAGES && i < stages.length; i++) {
+      if (stages[i] > stage && results[i] == null) {
+        results[i] =
+            new Failed(
+                ApiException.overloaded(
+                    "the bulk takes this id from index to index too often: send the rest again"));
+      }
+    }
+    return send(1);
+  }
+
+  private boolean isDue(int place) {
+    return results[place] == null && stages[place] <= stage;
+  }
+
   private CompletableFuture<Void> send(int tries) {
-    CompletableFuture<Void> checked = refuseDeletesThatAliasesWouldOutlast();
-    boolean atOnce = tries == 1 && checked.isDone();
+    CompletableFuture<Void> checked = checkAliases();
+    boolean atOnce = tries == 1 && stage == 0 && checked.isDone();
     return checked.thenCompose(_ -> sendChecked(tries, atOnce));
   }
 
-  /** See {@link AliasDeletes}. */
-  private CompletableFuture<Void> refuseDeletesThatAliasesWouldOutlast() {
+  /** See {@link SpanningAlias}. */
+  private CompletableFuture<Void> checkAliases() {
     var placesByName = new LinkedHashMap<String, List<Integer>>();
     for (int i = 0; i < items.size(); i++) {
-      if (results[i] == null
-          && items.get(i) instanceof Valid valid
-          && valid.write().action() == Action.DELETE
+      if (isDue(i)
+          && items.get(i) instanceof Sendable valid
+          && !valid.isTakedown()
           && !valid.name().equals(valid.index().name())) {
         placesByName.computeIfAbsent(valid.name(), _ -> new ArrayList<>()).add(i);
       }
@@ -167,16 +193,22 @@ final class BulkRun {
     placesByName.forEach(
         (name, places) ->
             checks.add(
-                AliasDeletes.of(indices.known(), name, sendable(places.getFirst()).index(), clock)
+                SpanningAlias.of(indices.known(), name, sendable(places.getFirst()).index(), clock)
                     .refusalsOf(
-                        places.stream().map(i -> ((Valid) items.get(i)).write()).toList(),
+                        places.stream().map(this::intentAt).toList(),
                         () -> Math.max(1, leftNanos() / 2))
                     .thenAccept(
                         refusals -> refusals.forEach((i, no) -> results[places.get(i)] = no))));
     return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** A delete that is to be sent again must not come after the later actions of its id. */
+  private SpanningAlias.Intent intentAt(int place) {
+    return items.get(place) instanceof Valid valid
+        ? SpanningAlias.Intent.of(valid.write())
+        : SpanningAlias.Intent.toStore(sendable(place).id());
+  }
+
+  /** A write that is to be sent again must not come after the later actions of its id. */
   private void refuseThoseBehindUnchecked() {
     var unchecked = new HashMap<Target, Failed>();
     for (int i = 0; i < items.size(); i++) {
@@ -200,7 +232,7 @@ final class BulkRun {
     refuseThoseBehindUnsent();
     var placesById = new LinkedHashMap<Integer, List<Integer>>();
     for (int i = 0; i < items.size(); i++) {
-      if (results[i] == null && items.get(i) instanceof Sendable valid) {
+      if (isDue(i) && items.get(i) instanceof Sendable valid) {
         placesById.computeIfAbsent(valid.index().entry().id(), _ -> new ArrayList<>()).add(i);
       }
     }

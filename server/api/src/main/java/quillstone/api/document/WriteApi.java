@@ -1,9 +1,9 @@
 package quillstone.api.document;
 
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.index.Index;
@@ -29,9 +29,6 @@ public final class WriteApi {
 
   private static final Response OVERLOADED =
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
-
-  private static final CompletableFuture<Map<Integer, WriteResult>> NO_REFUSAL =
-      CompletableFuture.completedFuture(Map.of());
 
   private final Indices indices;
   private final UpdateRoom room;
@@ -106,12 +103,18 @@ public final class WriteApi {
     return indices.attempt(
         names -> {
           Index index = names.toWrite(name, request.caller(), /* takedown= */ false);
-          return turns
-              .take(
-                  index.spec().keyOf(update.id()),
-                  Timeouts.remainingNanos(request, 1) / 2,
-                  () -> run(request, new Updating(name, index, update)))
-              .thenApply(results -> respond(index, update.id(), results.getFirst()));
+          return unlessAliasRefuses(
+              request,
+              names,
+              index,
+              SpanningAlias.Intent.toStore(update.id()),
+              () ->
+                  turns
+                      .take(
+                          index.spec().keyOf(update.id()),
+                          Timeouts.remainingNanos(request, 1) / 2,
+                          () -> run(request, new Updating(name, index, update)))
+                      .thenApply(results -> respond(index, update.id(), results.getFirst())));
         });
   }
 
@@ -158,25 +161,35 @@ public final class WriteApi {
 
   private static CompletableFuture<Response> send(
       Request request, IndexNames names, Index index, Write write, SlowPuts.Store store) {
-    return refusalOf(request, names, index, write)
+    Supplier<CompletableFuture<Response>> storing =
+        () ->
+            store
+                .apply(request, index, write)
+                .thenApply(outcome -> respond(index, write.id(), WriteResult.of(write, outcome)));
+    return write.action() == Action.TAKEDOWN
+        ? storing.get()
+        : unlessAliasRefuses(request, names, index, SpanningAlias.Intent.of(write), storing);
+  }
+
+  private static CompletableFuture<Response> unlessAliasRefuses(
+      Request request,
+      IndexNames names,
+      Index index,
+      SpanningAlias.Intent write,
+      Supplier<CompletableFuture<Response>> storing) {
+    String name = request.parameters().required("index");
+    var alias = SpanningAlias.of(names, name, index, request.clock()::nanos);
+    if (alias.others().isEmpty()) {
+      return storing.get();
+    }
+    return alias
+        .refusalsOf(List.of(write), () -> Timeouts.remainingNanos(request, 1) / 2)
         .thenCompose(
             refusal ->
                 refusal.isEmpty()
-                    ? store
-                        .apply(request, index, write)
-                        .thenApply(
-                            outcome -> respond(index, write.id(), WriteResult.of(write, outcome)))
+                    ? storing.get()
                     : CompletableFuture.completedFuture(
                         respond(index, write.id(), refusal.values().iterator().next())));
-  }
-
-  private static CompletableFuture<Map<Integer, WriteResult>> refusalOf(
-      Request request, IndexNames names, Index index, Write write) {
-    return write.action() == Action.DELETE
-        ? AliasDeletes.of(
-                names, request.parameters().required("index"), index, request.clock()::nanos)
-            .refusalsOf(List.of(write), () -> Timeouts.remainingNanos(request, 1) / 2)
-        : NO_REFUSAL;
   }
 
   private static Response respond(Index index, String id, WriteResult result) {

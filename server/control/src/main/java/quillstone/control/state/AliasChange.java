@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -79,38 +78,6 @@ public final class AliasChange {
 
   public List<Move> moves() {
     return names.stream().map(this::moveOf).flatMap(Optional::stream).toList();
-  }
-
-  /**
-   * Those, and the moves of an alias's writes to a chosen index of another lineage. A put that is
-   * replayed through the alias must meet the takedowns that were made through it.
-   */
-  public List<Move> movesWithWrites() {
-    return Stream.concat(
-            moves().stream(), names.stream().map(this::writeMoveOf).flatMap(Optional::stream))
-        .distinct()
-        .toList();
-  }
-
-  private Optional<Move> writeMoveOf(String name) {
-    List<CollectionEntry> former = formerHolders(name);
-    List<Integer> wrote = NameHomes.writersOf(name, former);
-    List<Integer> to =
-        lineagesOf(holders(name).stream().filter(entry -> isWriteIndex(entry, name)).toList());
-    // While it has no write index, any of its holders may have been the last.
-    List<Integer> from =
-        without(
-            lineagesOf(
-                former.stream().filter(it -> wrote.isEmpty() || wrote.contains(it.id())).toList()),
-            to);
-    return to.isEmpty() || from.isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Move(name, from, to, !wrote.isEmpty()));
-  }
-
-  /** The moves that a cluster of this feature version heeds. */
-  public List<Move> movesAt(int featureVersion) {
-    return featureVersion < FeatureVersion.WRITE_MOVES ? moves() : movesWithWrites();
   }
 
   /**

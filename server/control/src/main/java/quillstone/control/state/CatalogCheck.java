@@ -182,8 +182,7 @@ final class CatalogCheck {
     } catch (IllegalArgumentException refusal) {
       return String.valueOf(refusal.getMessage());
     }
-    if (!separate
-        && change.movesAt(before.featureVersion()).stream().anyMatch(AliasChange.Move::plain)) {
+    if (!separate && change.moves().stream().anyMatch(AliasChange.Move::plain)) {
       return "an alias has moved meanwhile: send the request again";
     }
     // Two lineages that have just been joined have yet to exchange their takedowns.

@@ -213,8 +213,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
       return; // The creator learns why when it goes on to publish them.
     }
     List<AliasChange.Move> moves = change.moves();
-    if (moves.stream().allMatch(AliasChange.Move::plain)
-        && moves.equals(change.movesAt(before.featureVersion()))) {
+    if (moves.stream().allMatch(AliasChange.Move::plain)) {
       var _ =
           new NameGate(catalog(), actions, before.featureVersion())
               .record(new Rename(actions, false), nextView(), copies);

@@ -84,9 +84,6 @@ public final class FeatureVersion {
   /** From here on a refused reindex is on record even if one of its two sides is unknown. */
   public static final int REFUSED_COPIES = 9;
 
-  /** From here on an alias's takedowns follow its writes to another index. */
-  public static final int WRITE_MOVES = 9;
-
   /** From here on an index that is deleted in favour of no whole copy is kept for a while. */
   public static final int REPLACED_INDICES = 9;
 

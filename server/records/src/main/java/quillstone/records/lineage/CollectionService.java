@@ -412,7 +412,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       boolean separate = rename.separate();
       CollectionCatalog catalog = catalog();
       var change = new AliasChange(catalog, rename.actions(), Long.MAX_VALUE);
-      List<AliasChange.Move> moves = change.movesWithWrites();
+      List<AliasChange.Move> moves = change.moves();
       CompletableFuture<?> steps = completedFuture(moves);
       var unions = new ArrayList<Set<Integer>>();
       for (AliasChange.Move move : separate ? List.<AliasChange.Move>of() : moves) {
@@ -527,7 +527,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       List<AliasChange.Move> moves =
           heeded
               ? new AliasChange(catalog, rename.actions(), Long.MAX_VALUE)
-                  .movesWithWrites().stream().filter(move -> !move.plain()).toList()
+                  .moves().stream().filter(move -> !move.plain()).toList()
               : List.of();
       List<Integer> ids =
           idsOf(catalog, moves.stream().flatMap(move -> move.from().stream()).collect(toSet()));
@@ -691,7 +691,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     private static String refusalOf(AliasChange.Move move, CollectionEntry left) {
-      return "alias [%s] or its writes would leave %s for an index of another lineage, where its takedowns do not hold. If that has the same documents, %sjoin the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
+      return "alias [%s] would leave %s for an index of another lineage, where its takedowns do not hold. If that has the same documents, %sjoin the two first, with POST /OLD,NEW/_lineage. If they are unrelated, add ?lineage=separate"
           .formatted(
               move.alias(),
               left.isListed() ? "[" + left.name() + "]" : "a deleted index",

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import quillstone.control.state.NameHomes;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.ForwardingDocuments;
@@ -60,7 +59,7 @@ public record PartingGate(
     return all.completeOnTimeout(false, terms.timeoutNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Whether one, or its writes, has left the collection and leads to another lineage. */
+  /** Whether one has left the collection's lineage for others. */
   private boolean hasLostAlias(CollectionCatalog catalog) {
     if (catalog.isCurrent(collection)) {
       return false;
@@ -69,21 +68,11 @@ public record PartingGate(
     int lineage = (now == null ? collection : now).lineage();
     for (String alias : collection.aliases().keySet()) {
       List<CollectionEntry> holders = catalog.withAlias(alias);
-      List<Integer> writers = NameHomes.writersOf(alias, holders);
-      boolean stays = holders.stream().anyMatch(holder -> holder.lineage() == lineage);
-      if (holders.stream()
-          .filter(holder -> holder.lineage() != lineage)
-          .anyMatch(
-              holder -> !stays || (writers.contains(holder.id()) && isLater(holder, alias)))) {
+      if (!holders.isEmpty() && holders.stream().noneMatch(it -> it.lineage() == lineage)) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean isLater(CollectionEntry holder, String alias) {
-    var held = holder.aliases().get(alias);
-    return held != null && held.since() > collection.revision();
   }
 
   private static Outcome withheld(Outcome outcome) {

@@ -286,8 +286,7 @@ final class ModelCluster {
   }
 
   void rename(List<Alias.Action> actions, boolean forced, List<Copy> caughtUp) {
-    for (AliasChange.Move move :
-        new AliasChange(catalog(), actions, Long.MAX_VALUE).movesWithWrites()) {
+    for (AliasChange.Move move : new AliasChange(catalog(), actions, Long.MAX_VALUE).moves()) {
       if (move.plain()) {
         give(
             new CollectionCommand.Join(
