@@ -12,3 +12,5 @@ While one is away, that lasts. No receipt says `erased` too early, and the first
 **Cost.** Some 20 bytes in each receipt of a lineage that has ever changed. After a join, the earlier members' receipts are written once more.
 
 **Tests.** `ErasureAmongIndicesTest.aReceiptThatEveryMemberHadErasedStaysSoWhenOneIsDeleted`, which was expected to fail, and the two that follow it.
+
+**Still open** for a receipt that 0.6 or earlier closed, since it names no shards. `soDoesOneThatAnEarlierReleaseClosed` is expected to fail.

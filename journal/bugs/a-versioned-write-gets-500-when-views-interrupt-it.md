@@ -13,3 +13,5 @@ On the code of `5c2822c0` the four seeds fail, and with this change they pass.
 **Limit.** Two round trips must still fit in one view before the write's timeout.
 
 **Tests.** `InterruptedWriteTest` has one for each.
+
+**Still open.** `itIsAcknowledgedThoughNoViewLastsTwoRoundTrips` shows the limit, and is expected to fail. [A rebuild's last step](a-rebuild-never-ends-while-another-indexs-aliases-keep-changing.md) must fit in one view too.

@@ -8,6 +8,8 @@ import static quillstone.replication.Trio.C;
 import static quillstone.replication.Trio.put;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Delay;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +62,21 @@ class InterruptedWriteTest {
     assertThat(trio.write(put("other", "x", 1))).isInstanceOf(Outcome.Refused.class);
 
     assertAcknowledgedInANewView();
+  }
+
+  @Test
+  @KnownBug("a-versioned-write-gets-500-when-views-interrupt-it")
+  void itIsAcknowledgedThoughNoViewLastsTwoRoundTrips() {
+    trio.world.fabric().setLatency(Delay.fixed(SECONDS / 50));
+    trio.controllers.renew(ALL);
+    unheard.lift();
+
+    for (int views = 0; views < 500 && !answer.isDone(); views++) {
+      trio.world.runFor(SECONDS / 20);
+      trio.controllers.renew(ALL);
+    }
+
+    assertThat(trio.world.await(answer)).singleElement().isInstanceOf(Outcome.Written.class);
   }
 
   private static boolean isRenewal(Fabric.Envelope sent) {

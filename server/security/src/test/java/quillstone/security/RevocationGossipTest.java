@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import quillstone.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,19 @@ class RevocationGossipTest {
 
     start(2, List.of());
     assertThat(nanosToLearn(nodes.get(5))).isLessThan(SECONDS);
+  }
+
+  @Test
+  @KnownBug("a-revoked-key-works-again-after-a-full-stop")
+  void aKeyThatWasRevokedWhileTheyWereAwayStaysSo() {
+    crash(1, 2, 3);
+    revokeAt(9);
+    crash(4, 5, 6, 7, 8, 9, 10, 11, 12);
+
+    List.of(1, 2, 3).forEach(number -> start(number, List.of()));
+    world.runFor(60 * SECONDS);
+
+    assertThat(nodes.values()).noneMatch(node -> node.isInformed() && !node.isRevoked(KEY));
   }
 
   @Test

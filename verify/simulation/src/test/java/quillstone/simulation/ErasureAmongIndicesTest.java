@@ -199,6 +199,21 @@ class ErasureAmongIndicesTest {
     assertThat(shownErased()).isNotNull();
   }
 
+  /** Such a receipt names no shards. */
+  @Test
+  @KnownBug("a-deletion-reopens-receipts-that-the-index-had-erased")
+  void soDoesOneThatAnEarlierReleaseClosed() {
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    Instant erased = closeAReceipt();
+    Change closed = storedTakedown();
+    byte[] earlier = Receipt.parse(closed.body()).takedown(ID).body();
+
+    deleteDocketsWithoutAHolder();
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(shownErased(new Change(closed.key(), closed.version(), earlier))).isEqualTo(erased);
+  }
+
   @Test
   void soItDoesWithItsLaterTimeIfThatOneJoinedAfterItWasClosed() {
     Instant beforeTheJoin = closeAReceipt();
@@ -405,11 +420,19 @@ class ErasureAmongIndicesTest {
 
   /** What a client is shown. */
   private Instant shownErased() {
+    return shownErased(storedTakedown());
+  }
+
+  private Change storedTakedown() {
+    var own = s.cluster.node(X).front().own().apply(entry("filings"));
+    return ((Outcome.Found) s.world.await(own.get(List.of(ID), 2 * SECONDS)).getFirst()).change();
+  }
+
+  private Instant shownErased(Change stored) {
     SimNode node = s.cluster.node(X);
-    var own = node.front().own();
-    var read = s.world.await(own.apply(entry("filings")).get(List.of(ID), 2 * SECONDS));
-    List<Change> stored = List.of(((Outcome.Found) read.getFirst()).change());
-    var shown = new LineageReceipts(node.control()::state, own).qualify(entry("filings"), stored);
+    var shown =
+        new LineageReceipts(node.control()::state, node.front().own())
+            .qualify(entry("filings"), List.of(stored));
     return Receipt.parse(s.world.await(shown).getFirst().body()).erased();
   }
 
