@@ -2,6 +2,7 @@ package quillstone.api;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.util.function.IntFunction;
@@ -12,7 +13,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.analysis.AnalyzerSpec;
 import quillstone.api.RawClient.Reply;
+import quillstone.testkit.KnownBug;
 
 /** Requests that are within each limit, and whose parts multiply. */
 class ExpandingRequestsTest {
@@ -79,6 +82,35 @@ class ExpandingRequestsTest {
       assertThat(wide.call(SEARCH, search.formatted(values(40_000), "f0")).status()).isEqualTo(200);
       assertThat(wide.call(SEARCH, search.formatted(values(40_000), "f*")).reason())
           .contains("may come to 16 MiB");
+    }
+  }
+
+  @Test
+  @KnownBug("one-long-word-under-porter-stem-makes-its-shard-unsearchable")
+  void aLongRunOfOneLetterDoesNotOverflowTheStemmersStack() throws IOException {
+    String definition =
+        "{\"type\":\"custom\",\"tokenizer\":{\"type\":\"keyword\"},\"filter\":{\"type\":\"porter_stem\"}}";
+    try (var analyzer = AnalyzerSpec.build(definition);
+        var terms = analyzer.tokenStream("", "y".repeat(1_000_001) + "ing")) {
+      terms.reset();
+
+      assertThatNoException().isThrownBy(terms::incrementToken);
+    }
+  }
+
+  @Test
+  @KnownBug("a-chinese-book-in-paragraphs-is-refused-under-icu-transform")
+  void aDocumentPaysForAnIdeographOnceHoweverManyValuesHaveIt() throws IOException {
+    String analysis =
+        "'filter':{'latin':{'type':'icu_transform','id':'Any-Latin'}},"
+            + "'analyzer':{'own':{'tokenizer':'standard','filter':['latin']}}";
+    String paragraph = list(100, i -> Character.toString('法' + i));
+    try (var books = new MappedIndex(analysis, "'type':'text','analyzer':'own'")) {
+      String book = "{'f':[%s]}".formatted(list(2_000, _ -> "'" + paragraph + "'"));
+
+      Reply reply = books.call("PUT /archive/_doc/book?timeout=1m", book);
+
+      assertThat(reply.status()).as(reply.body()).isEqualTo(201);
     }
   }
 

@@ -8,8 +8,6 @@ import static quillstone.replication.Trio.C;
 import static quillstone.replication.Trio.put;
 import static quillstone.testkit.world.Delay.SECONDS;
 
-import quillstone.testkit.KnownBug;
-import quillstone.testkit.world.Delay;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +17,8 @@ import quillstone.model.document.Outcome;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
 
 /** While c is down, a view ends before a versioned write hears that a and b have stored it. */

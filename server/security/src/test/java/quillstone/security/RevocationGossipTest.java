@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
-import quillstone.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
 

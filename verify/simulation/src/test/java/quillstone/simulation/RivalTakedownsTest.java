@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -24,6 +25,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** However takedowns of one id overlap, only one receipt is ever acknowledged. */
@@ -88,6 +90,40 @@ class RivalTakedownsTest {
 
     assertThat(receiptOf(takeDown(X, "new"))).isEqualTo(ofNew).isNotEqualTo(ofOld);
     assertThat(List.of(held("old"), held("new"))).containsExactly(ofOld, ofNew);
+  }
+
+  @Test
+  @KnownBug("a-repeat-during-a-join-replaces-an-acknowledged-receipt")
+  void aRepeatDuringAJoinGetsTheFirstReceipt() {
+    create("old", "new");
+    String first = receiptOf(takeDown(X, "old"));
+    var catalog = service(Y).catalog();
+    var _ = service(Y).join(List.of(catalog.named("old").id(), catalog.named("new").id()), TERMS);
+    s.await(() -> !service(Y).catalog().unsettled().isEmpty());
+
+    var repeat = takeDown(Y, "new");
+    while (s.world.await(repeat).isIndexChanged()) {
+      repeat = takeDown(Y, "new");
+    }
+
+    assertThat(receiptOf(repeat)).isEqualTo(first);
+  }
+
+  @Test
+  @KnownBug("overlapping-takedowns-get-two-receipts-while-a-lineage-gains-fields")
+  void twoInALineageGetOneReceiptThoughAnIndexChangesBeforeEitherHasSpread() {
+    create("old", "new");
+    join("old", "new");
+    var catalog = service(X).catalog();
+    for (String name : List.of("old", "new")) {
+      var own = s.cluster.node(X).front().own().apply(catalog.named(name));
+      var _ = s.world.await(own.write(List.of(s.takedown()), 2 * SECONDS));
+    }
+    var change = new CollectionCommand.Shut(List.of(catalog.named("old").id()), false);
+    var _ = s.world.await(service(X).give(change, Requester.INSIDE));
+    s.world.runFor(100 * MILLIS);
+
+    assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
   }
 
   private void create(String... names) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.api.input.Options;
@@ -14,6 +16,7 @@ import quillstone.api.query.RegularExpressions;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
+import quillstone.testkit.KnownBug;
 
 class SearchParserTest {
   private static final Mapping MAPPING =
@@ -39,11 +42,44 @@ class SearchParserTest {
         .isNotEqualTo(underEmbargo(pitAt(0, query), null));
   }
 
+  @Test
+  @KnownBug("an-msearch-of-date-lists-within-filters-kills-the-coordinator")
+  void aSearchWeighsAsMuchAsTheDateListsThatItsFiltersHold() {
+    String filters = "{'f':{'filters':{'filters':%s},'aggs':%s}}";
+    List<String> all = Collections.nCopies(31, "{'match_all':{}}");
+    String days = "{'days':{'terms':{'field':'release','include':%s}}}".formatted(numbers(1_300));
+
+    assertThat(
+            weightOf("{'aggs':%s}".formatted(filters.formatted(all, filters.formatted(all, days)))))
+        .isGreaterThan(31L * 31 * 1_300 * Long.BYTES);
+  }
+
+  @Test
+  @KnownBug("an-msearch-with-top-hits-gets-429-for-ever-on-an-idle-cluster")
+  void oneTopHitsWeighsAboutOneMoreSearch() {
+    String query = "'query':{'terms':{'release':%s}}".formatted(numbers(1_000));
+
+    assertThat(weightOf("{%s,'aggs':{'best':{'top_hits':{'size':1}}}}".formatted(query)))
+        .isLessThan(3 * weightOf("{" + query + "}"));
+  }
+
   private static String pitAt(long millis, String rest) {
     return "{\"pit\":{\"id\":\"%s\"}%s}".formatted(new PitId(TARGET, millis).text(), rest);
   }
 
+  private static long weightOf(String body) {
+    return parse(body.replace('\'', '"'), null).weight();
+  }
+
+  private static String numbers(int count) {
+    return IntStream.range(0, count).boxed().toList().toString();
+  }
+
   private static Query underEmbargo(String body, @Nullable ScrollId scroll) {
+    return parse(body, scroll).search().query();
+  }
+
+  private static SearchRequest parse(String body, @Nullable ScrollId scroll) {
     return new SearchParser(
             () -> List.of("archive"),
             MAPPING,
@@ -55,8 +91,6 @@ class SearchParserTest {
             new Parameters(Map.of()),
             Options.parse("search", body.getBytes(UTF_8)),
             SearchDefaults.STANDARD.forSearch(),
-            scroll)
-        .search()
-        .query();
+            scroll);
   }
 }
