@@ -208,6 +208,8 @@ class MovedAliasesTest {
     }
 
     assertThat(calls.http().get("/_cat/indices").text()).contains("replaced-0-archive");
+    calls.ok("POST /_all/_open", "");
+    assertThat(calls.http().get("/replaced-0-archive/_search").status()).isEqualTo(400);
     calls.ok("POST /replaced-0-archive/_open", "");
     calls.ok(
         "POST /_reindex", "{'source':{'index':'replaced-0-archive'},'dest':{'index':'archive'}}");

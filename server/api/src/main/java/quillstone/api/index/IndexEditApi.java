@@ -16,6 +16,7 @@ import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CopyRecord;
 import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 
@@ -112,9 +113,16 @@ public record IndexEditApi(Indices indices, CollectionAdmin admin) {
 
   private CompletableFuture<Response> shut(
       Request request, List<CollectionEntry> chosen, boolean shut) {
+    // An index that a swap has replaced counts as deleted, so no pattern opens it.
+    List<String> named = IndexSelection.of(request.parameters()).names().spelledOut();
+    CopyRecord copies = indices.known().copies();
+    List<Integer> ids =
+        chosen.stream()
+            .filter(it -> shut || !copies.relative(it.id()).replaced() || named.contains(it.name()))
+            .map(CollectionEntry::id)
+            .toList();
     return admin
-        .shut(
-            chosen.stream().map(CollectionEntry::id).toList(), shut, IndexChanges.termsOf(request))
+        .shut(ids, shut, IndexChanges.termsOf(request))
         .thenApply(
             done ->
                 Response.json(
