@@ -3,6 +3,7 @@ package quillstone.analysis;
 import com.ibm.icu.text.Normalizer2;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -10,6 +11,7 @@ import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges a {@link WorkBudget} in advance for text that a library's filter will read again and
@@ -20,6 +22,8 @@ public final class Rescans {
   /** Twice what can be indexed as a term. */
   private static final int MAX_SHIFTED_CHARS = 64 << 10;
 
+  private static final String DEEP_RUN = "y".repeat(1000);
+
   private static final int CHARS_SHIFTED_PER_STEP = 256;
 
   /** Every replica repeats a document's steps while other puts wait: 5 s and 3 s a MB at worst. */
@@ -29,6 +33,7 @@ public final class Rescans {
 
   private static final ScopedValue<Rescans> CHARGED = ScopedValue.newInstance();
 
+  private final IdentityHashMap<TokenStream, Object> held = new IdentityHashMap<>(0);
   private long stepsLeft;
 
   private Rescans(long steps) {
@@ -43,6 +48,18 @@ public final class Rescans {
   /** The same for a document of this size, all of whose values and fields share one limit. */
   public static void runCharged(long bytes, Runnable work) {
     ScopedValue.where(CHARGED, new Rescans(STEPS_PER_DOCUMENT + STEPS_PER_BYTE * bytes)).run(work);
+  }
+
+  /** That of the new text which this thread analyzes, if any. */
+  static @Nullable Rescans current() {
+    return CHARGED.isBound() ? CHARGED.get() : null;
+  }
+
+  /**
+   * Keeps what a filter has paid for until the text ends, so that no collection changes a price.
+   */
+  void hold(TokenStream filter, Object results) {
+    held.put(filter, results);
   }
 
   static void report(long steps) {
@@ -62,6 +79,21 @@ public final class Rescans {
         filter.kind(),
         (in, budget) ->
             filter.wrap().apply(new LongTerms(in, term -> shift(term, budget)), budget));
+  }
+
+  /** The same filter, where it may be Porter's stemmer. That recurses through a run of y's. */
+  static Part<TokenStream> stemming(Part<TokenStream> filter) {
+    return new Part<>(
+        filter.kind(),
+        (in, budget) -> filter.wrap().apply(new LongTerms(in, Rescans::refuseDeepRun), budget));
+  }
+
+  private static void refuseDeepRun(CharSequence term) {
+    if (term.toString().contains(DEEP_RUN)) {
+      throw new InvalidValueException(
+          "its analyzer cannot stem a term with %d y's in a row: shorten the value"
+              .formatted(DEEP_RUN.length()));
+    }
   }
 
   private static void shift(CharSequence term, WorkBudget budget) {

@@ -93,8 +93,9 @@ final class TokenFilters {
                 : FrenchAnalyzer.DEFAULT_ARTICLES;
         yield Part.of(Kind.CHARS, in -> new ElisionFilter(in, articles));
       }
-      case "apostrophe", "classic", "kstem", "porter_stem", "remove_duplicates" ->
+      case "apostrophe", "classic", "kstem", "remove_duplicates" ->
           ofLucene(Kind.LINEAR, type.replace("_", ""));
+      case "porter_stem" -> Rescans.stemming(ofLucene(Kind.LINEAR, "porterstem"));
       case "flatten_graph" -> ofLucene(Kind.STACKING, "flattenGraph");
       case "keyword_repeat" -> ofLucene(Kind.STACKING, "keywordRepeat");
       case "stop" -> {
@@ -111,7 +112,9 @@ final class TokenFilters {
         int max = settings.number("max", Integer.MAX_VALUE, min, Integer.MAX_VALUE);
         yield Part.of(Kind.LINEAR, in -> new LengthFilter(in, min, max));
       }
-      case "stemmer" -> Rescans.shifting(Languages.stemmer(settings, language(settings, "porter")));
+      case "stemmer" ->
+          Rescans.stemming(
+              Rescans.shifting(Languages.stemmer(settings, language(settings, "porter"))));
       case "snowball" ->
           Rescans.shifting(Languages.snowball(settings, language(settings, "english")));
       case "keyword_marker" -> {

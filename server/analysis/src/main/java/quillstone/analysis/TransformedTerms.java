@@ -2,16 +2,18 @@ package quillstone.analysis;
 
 import com.ibm.icu.text.Transliterator;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.icu.ICUTransformFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The filter {@code icu_transform}. It pays for a term before it transforms that, and transforms a
- * short term only once in a value.
+ * short term only once in a document.
  */
 final class TransformedTerms extends TokenFilter {
   private static final int STEPS_PER_CHAR = 200;
@@ -29,7 +31,13 @@ final class TransformedTerms extends TokenFilter {
   private final WorkBudget budget;
   private final TokenStream transform;
   private final CharTermAttribute inPlace;
-  private Map<String, Result> kept = new HashMap<>();
+  private Map<String, Result> kept = Map.of();
+
+  /** Between values, so that an idle thread holds no memory. */
+  private WeakReference<@Nullable Map<String, Result>> earlier = new WeakReference<>(null);
+
+  /** The new text that has paid for those. Another must pay for its own. */
+  private WeakReference<@Nullable Rescans> payer = new WeakReference<>(null);
 
   TransformedTerms(TokenStream input, Transliterator rules, WorkBudget budget) {
     super(input);
@@ -77,8 +85,24 @@ final class TransformedTerms extends TokenFilter {
   }
 
   @Override
+  public void reset() throws IOException {
+    super.reset();
+    Rescans now = Rescans.current();
+    Map<String, Result> left = now == null || now.equals(payer.get()) ? earlier.get() : null;
+    payer = new WeakReference<>(now);
+    if (left == null || left.size() > MAX_KEPT_TERMS / 2) {
+      left = new HashMap<>();
+      earlier = new WeakReference<>(left);
+    }
+    kept = left;
+    if (now != null) {
+      now.hold(this, left);
+    }
+  }
+
+  @Override
   public void close() throws IOException {
     super.close();
-    kept = new HashMap<>();
+    kept = Map.of();
   }
 }

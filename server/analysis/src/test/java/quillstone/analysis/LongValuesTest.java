@@ -54,6 +54,18 @@ class LongValuesTest {
   }
 
   @Test
+  void aNewTermThatWouldOverflowTheStemmersStackIsRefused() {
+    for (String filter : List.of("{'type':'porter_stem'}", "{'type':'stemmer'}")) {
+      Analyzer analyzer = analyzer("keyword", filter);
+
+      assertThat(Rescans.charged(() -> statesOf(analyzer, "y".repeat(999) + "ing"))).isNotEmpty();
+      assertThatThrownBy(
+              () -> Rescans.charged(() -> statesOf(analyzer, "y".repeat(30_001) + "ing")))
+          .hasMessageContaining("y's in a row");
+    }
+  }
+
+  @Test
   void aDocumentsValuesShareOneLimit() {
     Analyzer analyzer = analyzer("keyword", "{'type':'german_normalization'}");
     String text = "b".repeat(60_000);

@@ -22,6 +22,10 @@ import quillstone.model.search.FacetWeight;
 public final class AggregationRoom {
   private static final long MAX_BYTES = 32 << 20;
   private static final int NODE_BYTES = 24;
+
+  /** A key's entry in a set, beyond its node. */
+  private static final int KEY_BYTES = 96;
+
   private static final int BYTES_PER_TERM_OF_WORK = 16;
 
   private static final ScopedValue<AggregationRoom> CURRENT = ScopedValue.newInstance();
@@ -72,10 +76,16 @@ public final class AggregationRoom {
   }
 
   /** The keys that a list of values stands for. Only dates are read anew, by each format. */
-  Set<BytesRef> keysOf(JsonNode list, Mapping.Type type, Supplier<Set<BytesRef>> read) {
+  Set<BytesRef> keysOf(
+      JsonNode list,
+      Mapping.Type type,
+      AggregationScope.Shared owner,
+      Supplier<Set<BytesRef>> read) {
     Supplier<Set<BytesRef>> charged =
         () -> {
-          charge(weightOf(list));
+          long built = weightOf(list) + (long) KEY_BYTES * list.size();
+          charge(built);
+          owner.listBytes += built;
           return read.get();
         };
     return type.isDate()

@@ -43,6 +43,9 @@ record AggregationScope(
 
     final List<TopHitsAggregation> topHits = new ArrayList<>();
 
+    /** About the heap of their lists of keys. */
+    long listBytes;
+
     /** Whether a later request may go on from the buckets, or this one does. */
     boolean pages;
 

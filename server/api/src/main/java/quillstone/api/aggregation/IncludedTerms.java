@@ -50,7 +50,7 @@ final class IncludedTerms {
               + " takes an array of values, or for a keyword a regular expression");
     }
     return AggregationRoom.current()
-            .keysOf(node, field.type(), () -> keysOf(scope, options, key, field))
+            .keysOf(node, field.type(), scope.shared(), () -> keysOf(scope, options, key, field))
         ::contains;
   }
 

@@ -58,6 +58,11 @@ public final class SearchAggregations {
     return asked.facets;
   }
 
+  /** About the heap of their lists of keys, which no facet holds. */
+  public long listBytes() {
+    return asked.listBytes;
+  }
+
   /** The mapped fields whose values they read. */
   public Set<String> fields() {
     return asked.fields;

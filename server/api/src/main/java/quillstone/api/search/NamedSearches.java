@@ -105,7 +105,7 @@ record NamedSearches(
                             ? AggregationRoom.shared(forEachIndex)
                             : forEachIndex.get(),
                         request.clock()::nanos);
-                plan = TopHitSearches.addTo(plan, request.clock()::nanos);
+                plan = TopHitSearches.addTo(plan, request.clock()::nanos, room);
                 boolean openEnded = !chosen.isEmpty() && selection.isOpenEnded(names);
                 return ScrollRun.addTo(
                     openEnded ? confirmingNames(plan, request) : plan, lists, room, request);

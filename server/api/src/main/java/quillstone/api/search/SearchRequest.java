@@ -40,9 +40,6 @@ record SearchRequest(
     List<InnerHits> topHits,
     @Nullable Query unfiltered,
     List<SearchRequest> parts) {
-  /** So that one request leaves the coordinator's window to others. */
-  static final int TOP_HITS_AT_ONCE = 32;
-
   /** One with no sort, aggregations or pages. */
   static SearchRequest plain(
       Search search, SearchPolicy policy, @Nullable ApiException refusalIfNoMatch) {
@@ -87,20 +84,23 @@ record SearchRequest(
         byIndex);
   }
 
-  /** About the heap of all its searches that may be under way at once, on all its indices. */
+  /** About its heap on all its indices, with the search for one bucket's top hits. */
   long weight() {
     if (!parts.isEmpty()) {
       return parts.stream().mapToLong(SearchRequest::weight).sum();
     }
-    long bytes = SearchWeight.of(search);
+    long bytes = SearchWeight.of(search) + aggregations.listBytes();
     if (grouping != null) {
       bytes += grouping.innerHits().stream().mapToLong(this::weightOf).sum();
     }
-    return topHits.isEmpty()
-        ? bytes
-        : bytes
-            + TOP_HITS_AT_ONCE
-                * readTopHits().stream().mapToLong(this::weightOf).max().orElseThrow();
+    return topHits.isEmpty() ? bytes : bytes + bucketWeight();
+  }
+
+  /** The most that the search for one bucket's top hits adds. */
+  long bucketWeight() {
+    return parts.isEmpty()
+        ? readTopHits().stream().mapToLong(this::weightOf).max().orElse(0)
+        : parts.stream().mapToLong(SearchRequest::bucketWeight).sum();
   }
 
   /** Within filters, one stands many times. */

@@ -25,7 +25,7 @@ import quillstone.model.search.Task;
  */
 record SearchRunner(Searches searches, int shardCount, Allowance room) {
   /** A lighter query needs no room, since the number of queries has a limit too. */
-  private static final long LIGHT_BYTES = 8 << 10;
+  static final long LIGHT_BYTES = 8 << 10;
 
   /** While searches are refused the processors are full, and the usual margin is too thin. */
   private static final int TENTHS_KEPT_IN_OVERLOAD = 3;

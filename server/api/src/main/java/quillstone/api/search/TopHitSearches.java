@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.aggregation.TopHitsAggregation;
 import quillstone.api.aggregation.TopHitsAggregation.Wanted;
 import quillstone.api.index.Index;
 import quillstone.api.index.Indices;
 import quillstone.http.ApiException;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
@@ -34,23 +34,28 @@ final class TopHitSearches implements Searches {
   private static final int MAX_BUCKETS = 1000;
   private static final int MAX_TRIES = 4;
 
+  /** So that one request leaves the coordinator's window to others. */
+  private static final int MOST_AT_ONCE = 32;
+
   private final SearchPlan plan;
   private final LongSupplier nowNanos;
+  private final Allowance room;
   private volatile List<List<Hit>> hits = List.of();
 
   /** For each of those lists, the place of its {@code top_hits} in the request. */
   private volatile List<Integer> places = List.of();
 
-  private TopHitSearches(SearchPlan plan, LongSupplier nowNanos) {
+  private TopHitSearches(SearchPlan plan, LongSupplier nowNanos, Allowance room) {
+    this.room = room;
     this.plan = plan;
     this.nowNanos = nowNanos;
   }
 
   /** The plan for one run, which finds its top hits too if it has any. */
-  static SearchPlan addTo(SearchPlan plan, LongSupplier nowNanos) {
+  static SearchPlan addTo(SearchPlan plan, LongSupplier nowNanos, Allowance room) {
     return plan.request().topHits().isEmpty()
         ? plan
-        : new SearchPlan(plan.indices(), plan.request(), new TopHitSearches(plan, nowNanos));
+        : new SearchPlan(plan.indices(), plan.request(), new TopHitSearches(plan, nowNanos, room));
   }
 
   /** The searches of the first round, or these if there is no second. */
@@ -168,11 +173,19 @@ final class TopHitSearches implements Searches {
       }
     }
 
+    /** The request has room for one search at a time. Further large ones take what is spare. */
     CompletableFuture<Void> run() {
-      return CompletableFuture.allOf(
-          IntStream.range(0, Math.min(SearchRequest.TOP_HITS_AT_ONCE, wanted.size()))
-              .mapToObj(_ -> searchNext())
-              .toArray(CompletableFuture<?>[]::new));
+      long weight = plan.request().bucketWeight();
+      long bytes = weight <= SearchRunner.LIGHT_BYTES ? 0 : weight;
+      var lanes = new ArrayList<CompletableFuture<Void>>(List.of(searchNext()));
+      while (lanes.size() < Math.min(MOST_AT_ONCE, wanted.size())
+          && (bytes == 0 || room.tryTakeSpare(bytes))) {
+        lanes.add(
+            completedFuture(null)
+                .thenCompose(_ -> searchNext())
+                .whenComplete((_, _) -> room.release(bytes)));
+      }
+      return CompletableFuture.allOf(lanes.toArray(CompletableFuture<?>[]::new));
     }
 
     synchronized boolean isOutdated() {

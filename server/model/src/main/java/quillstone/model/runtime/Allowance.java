@@ -40,6 +40,11 @@ public final class Allowance {
     return before - exemptBytes < limitBytes;
   }
 
+  /** Takes the bytes for work that can do without, and so only while half of the room is free. */
+  public boolean tryTakeSpare(long bytes) {
+    return tryTake(bytes, -limitBytes / 2);
+  }
+
   public void release(long bytes) {
     heldBytes.addAndGet(-bytes);
   }
