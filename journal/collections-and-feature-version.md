@@ -169,7 +169,7 @@ Data that lacks an addition is read as before.
 | | An open takedown has a ballot. A closed receipt may have `cleared`, and an external version above 1. |
 | The controllers' log and snapshots | Routed indices: `CollectionCommand.Route` and `CollectionEntry.routed` |
 | | Accepted losses: `Ancestry`, in `Ledger`, `Delta`, `KeptState` and `Adopt`, with `KeptState.Stamp.branch` and `AdoptLate` |
-| | The record of copies: `Copy.plain`, `BeginCopy.plain`, `Relative.replaced`, `Rename.seen`, and an unknown side of `Announced` |
+| | The record of copies: `Copy.plain`, `BeginCopy.plain`, `Relative.replaced`, `Rename.seen` and `parted`, a `PendingJoin` of one side, and an unknown side of `Announced` |
 | | Coverage: `LineageIdentity.lacking`, `Standby.joined` and `folders`, `OffsiteCommand.Supplied` and `Locate`, and `SetStandby.resumes` |
 | Searches | `Query.Fuzzy` and `Query.LaterFields` |
 | Backups and exported lists | `origin.sharing`, the notes' `checksum`, and a digest of the lineage in a list's `chain` |

@@ -1,9 +1,9 @@
 # A Chinese book in paragraphs is refused under `icu_transform`
 
-**Open. Found by** a tester, a model. The case has this file's name.
+**Found by** the stress tester, a model. Case: `a-chinese-book-in-paragraphs-is-refused-under-icu-transform`.
 
-**How it shows.** 200,000 characters, of which 3,500 differ, get a 400 as an array of 2,000 paragraphs. As one value they are stored, and 0.6 stored both.
+**Cause.** The filter forgot its terms after each value, so each paragraph paid for its ideographs again, against the new limit on a document's work. No release had this.
 
-**Cause.** `TransformedTerms` drops its cache after each value, so each paragraph pays for its ideographs again.
+**Fix.** It keeps them for the whole document. A new document never profits from another's, so its price does not depend on the thread. Where nothing is charged, as on a replica, they last until a collection.
 
-**Test.** `ExpandingRequestsTest.aDocumentPaysForAnIdeographOnceHoweverManyValuesHaveIt` is expected to fail. No fix has been tried yet.
+**Test.** `ExpandingRequestsTest.aDocumentPaysForAnIdeographOnceHoweverManyValuesHaveIt`.

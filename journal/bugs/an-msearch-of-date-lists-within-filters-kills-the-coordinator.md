@@ -1,9 +1,13 @@
 # An `_msearch` of date lists within filters kills the coordinator
 
-**Open. Found by** a tester, a model. The case has this file's name.
+**Found by** the stress tester, a model. Case: `an-msearch-of-date-lists-within-filters-kills-the-coordinator`.
 
-**How it shows.** One `_msearch` of 270 KB, with 40 searches and a long `timeout`, runs a coordinator of 1,280 MB out of heap. Each has 31 by 31 filters around a `terms` of a date, with 1,300 included values.
+**How it showed.** 40 searches in 270 KB ended a coordinator of 1,280 MB.
 
-**Cause.** `AggregationRoom` reads a date list anew for each filter, and counts a quarter of its size. That is a limit for one search, and is never taken from a shared room. The test shows the missing charge.
+**Cause.** A list of dates is built again for each filter around it. It was priced at a quarter of its heap, and only against its own search's limit.
 
-**Test.** `SearchParserTest.aSearchWeighsAsMuchAsTheDateListsThatItsFiltersHold` is expected to fail. No fix has been tried yet.
+**Fix.** A key costs 120 bytes, and a search's lists are part of the weight that it takes from the coordinator's room.
+
+**Cost.** 961 filters around 1,300 dates now get the 400 for over 32 MiB.
+
+**Test.** `SearchParserTest.aSearchWeighsAsMuchAsTheDateListsThatItsFiltersHold`.

@@ -1,9 +1,11 @@
 # An `_msearch` with `top_hits` gets 429 for ever on an idle cluster
 
-**Open. Found by** a tester, a model. The case has this file's name.
+**Found by** the stress tester, a model. Case: `an-msearch-with-top-hits-gets-429-for-ever-on-an-idle-cluster`.
 
-**How it shows.** On a heap of 1,280 MB, four of eight searches with 10,000 `terms` and a `top_hits` get 429, at every try. 0.6 answered them.
+**Cause.** The fix for requests that multiply charged every search with `top_hits` for 32 copies of its query, until its whole `_msearch` had ended. No release had this.
 
-**Cause.** `SearchRequest.weight` charges 32 more copies of the query to any search with `top_hits`, even with one bucket, and the charge is kept until the whole `_msearch` has ended.
+**Fix.** It pays for one. Further large searches of its buckets run beside that one only while half of the room is free, and give their room back as they end.
 
-**Test.** `SearchParserTest.oneTopHitsWeighsAboutOneMoreSearch` is expected to fail. No fix has been tried yet.
+**Rejected.** Fewer at once for every long query, which would slow it on an idle cluster too.
+
+**Test.** `SearchParserTest.oneTopHitsWeighsAboutOneMoreSearch`.

@@ -99,7 +99,6 @@ class ExpandingRequestsTest {
   }
 
   @Test
-  @KnownBug("a-chinese-book-in-paragraphs-is-refused-under-icu-transform")
   void aDocumentPaysForAnIdeographOnceHoweverManyValuesHaveIt() throws IOException {
     String analysis =
         "'filter':{'latin':{'type':'icu_transform','id':'Any-Latin'}},"

@@ -16,7 +16,6 @@ import quillstone.api.query.RegularExpressions;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
-import quillstone.testkit.KnownBug;
 
 class SearchParserTest {
   private static final Mapping MAPPING =
@@ -43,19 +42,17 @@ class SearchParserTest {
   }
 
   @Test
-  @KnownBug("an-msearch-of-date-lists-within-filters-kills-the-coordinator")
   void aSearchWeighsAsMuchAsTheDateListsThatItsFiltersHold() {
     String filters = "{'f':{'filters':{'filters':%s},'aggs':%s}}";
-    List<String> all = Collections.nCopies(31, "{'match_all':{}}");
+    List<String> all = Collections.nCopies(10, "{'match_all':{}}");
     String days = "{'days':{'terms':{'field':'release','include':%s}}}".formatted(numbers(1_300));
 
     assertThat(
             weightOf("{'aggs':%s}".formatted(filters.formatted(all, filters.formatted(all, days)))))
-        .isGreaterThan(31L * 31 * 1_300 * Long.BYTES);
+        .isGreaterThan(10L * 10 * 1_300 * 100);
   }
 
   @Test
-  @KnownBug("an-msearch-with-top-hits-gets-429-for-ever-on-an-idle-cluster")
   void oneTopHitsWeighsAboutOneMoreSearch() {
     String query = "'query':{'terms':{'release':%s}}".formatted(numbers(1_000));
 
