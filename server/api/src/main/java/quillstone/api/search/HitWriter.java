@@ -15,11 +15,13 @@ import quillstone.model.search.Hit;
 /**
  * Writes the hits of a page, or the inner hits of one group.
  *
+ * @param sortingIn the same sort as each index reads it, by which its hits are shown
  * @param suffixes what ends the {@code sort} of the hit at each place
  */
 record HitWriter(
     SearchPlan plan,
     Sorting sorting,
+    Function<SearchRequest, Sorting> sortingIn,
     FieldWriters fieldWriters,
     boolean showsVersions,
     boolean showsRevisions,
@@ -105,7 +107,7 @@ record HitWriter(
       }
       json.writeEndObject();
     }
-    sorting.writeShown(json, hit.sortValues(), suffix);
+    sortingIn.apply(plan.requestOf(hit.shard())).writeShown(json, hit.sortValues(), suffix);
   }
 
   private static void writeScore(JsonGenerator json, float score) throws IOException {

@@ -173,6 +173,7 @@ record SearchResult(
     new HitWriter(
             plan,
             request.sorting(),
+            SearchRequest::sorting,
             new FieldWriters(plan, SearchRequest::fields),
             request.showsVersions(),
             request.showsRevisions(),

@@ -25,6 +25,7 @@ import quillstone.model.search.Value;
  *
  * @param ifUnmapped its type until it is mapped, which may happen between two pages
  * @param indexed if not, every document lacks it, and the shards are not told of it
+ * @param borrowed whether only other indices of the search have it. Its hits still show it as unmapped
  */
 record SortedField(
     Field field,
@@ -33,7 +34,8 @@ record SortedField(
     boolean missingFirst,
     SortKey.@Nullable Blend blend,
     Mapping.Type ifUnmapped,
-    boolean indexed) {
+    boolean indexed,
+    boolean borrowed) {
   /** OpenSearch's names for its cheapest order. Here that is by id, which no edit changes. */
   static final List<String> ANY_ORDER = List.of("_doc", "_shard_doc");
 
@@ -47,7 +49,7 @@ record SortedField(
   static SortedField builtIn(String name, boolean descending) {
     Mapping.Type type = name.equals(SortKey.SCORE) ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD;
     return new SortedField(
-        Field.of(name, type), descending, false, false, null, Mapping.Type.KEYWORD, true);
+        Field.of(name, type), descending, false, false, null, Mapping.Type.KEYWORD, true, false);
   }
 
   String name() {
@@ -65,7 +67,7 @@ record SortedField(
   }
 
   void write(JsonGenerator json, Value value) throws IOException {
-    Mapping.Type type = field.type();
+    Mapping.Type type = borrowed ? ifUnmapped : field.type();
     switch (value) {
       case Value.Score(float score) -> json.writeNumber(score);
       case Value.Text(String text) -> json.writeString(text);

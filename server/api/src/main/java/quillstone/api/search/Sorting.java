@@ -274,7 +274,8 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
         missingFirst,
         blend,
         type,
-        field != null);
+        field != null,
+        elsewhere != null);
   }
 
   private Sorting startingAfter(List<JsonNode> nodes, long nowMillis) {
