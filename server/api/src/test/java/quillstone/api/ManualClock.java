@@ -69,8 +69,15 @@ final class ManualClock {
     return ticker.nanoTime();
   }
 
-  /** Lets time pass while the loop runs. Every timer that is due has run when it returns. */
+  /**
+   * Lets time pass while the loop runs. Every timer that is due has run when it returns, unless the
+   * loop itself calls it, as a fake's hook may. That holds the loop up for so long.
+   */
   void advance(Duration time) {
+    if (loop.next().inEventLoop()) {
+      jump(time);
+      return;
+    }
     awaitRound();
     for (long left = time.toNanos(); left > 0; left -= STEP.toNanos()) {
       nanos.addAndGet(Math.min(left, STEP.toNanos()));
