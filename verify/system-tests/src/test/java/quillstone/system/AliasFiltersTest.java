@@ -593,6 +593,35 @@ class AliasFiltersTest {
         .isEqualTo(calls.ok(call.formatted("news"), filtered).findValues("_score"));
   }
 
+  /** With its synonym, the last phrase has too many readings to list. */
+  @ParameterizedTest
+  @CsvSource({
+    "ending, bb b,  bb; bb c; ba,   bb ba; bb bb; b c bb; bb bc; bb bba",
+    "equal,  b b,   b; bb; b c,     b b; b c bb",
+    "many,   x x x x x x x, x x x x x x; x x x, x x x c x x x x; x x x x x x xa"
+  })
+  void theEndingOfASloppyPhraseNeedsAWordOfItsOwn(
+      String name, String phrase, String misses, String matches) {
+    String index = "sloppy-" + name;
+    String query = "{'match_phrase_prefix': {'body': {'query': '%s', 'slop': 3}}}".formatted(phrase);
+    calls.ok(
+        "PUT /" + index,
+        """
+        {'settings': {'number_of_shards': 1, 'analysis': {
+           'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['x, y']}},
+           'analyzer': {'asking': {'tokenizer': 'standard', 'filter': ['same']}}}},
+         'mappings': {'properties': {'body': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'asking'}}},
+         'aliases': {'%s-shown': {'filter': %s}}}"""
+            .formatted(index, query));
+    for (String text : (misses + "; " + matches).split("; ", -1)) {
+      calls.ok("PUT /%s/_doc/%s".formatted(index, text.replace(' ', '-')), "{'body': '" + text + "'}");
+    }
+    String[] expected = matches.replace(' ', '-').split(";-", -1);
+
+    assertThat(calls.ids(index + "-shown", "{}")).containsExactlyInAnyOrder(expected);
+    assertThat(calls.ids(index, "{'query': " + query + "}")).containsExactlyInAnyOrder(expected);
+  }
+
   /** That of the prefix, which sorts after the search's other words. */
   private static long lastCount(String alias, String prefix) {
     String search =

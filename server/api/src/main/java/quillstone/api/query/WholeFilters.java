@@ -3,8 +3,10 @@ package quillstone.api.query;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.apache.lucene.util.BytesRef;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.ProximityRule;
@@ -32,20 +34,45 @@ final class WholeFilters {
         Field field = requireNonNull(mapping.field(phrase.field()));
         var words = new ArrayList<Query>();
         phrase.terms().forEach(term -> words.add(new Query.Term(field.name(), term)));
-        words.set(words.size() - 1, anyTerm(ending));
+        words.set(words.size() - 1, new Query.Draft(new QueryDraft.Variants(ending)));
         ProximityRule row = ProximityRules.row(field, words, phrase.positions());
-        yield phrase.slop() == 0
+        yield unlisted(phrase.slop() == 0
             ? ProximityRules.query(field, row)
-            : ProximityRules.sloppy(field, row, phrase.slop());
+            : ProximityRules.sloppy(field, row, phrase.slop()), mapping);
       }
       case Query.Draft(QueryDraft.OpenProximity(Query.Proximity open)) ->
           new Query.Proximity(
               open.field(),
-              ProximityRule.withWords(open.rule(), word -> unlisted(word, mapping)),
+              ProximityRule.withExpandedWords(open.rule(), WholeFilters::anyTermApart),
               open.spans(),
               open.idf());
       default -> leaf;
     };
+  }
+
+  /** A prefix is cut into the named terms that it fits, and the ranges of terms around those. */
+  private static List<Query> anyTermApart(WordPattern pattern, List<Query.Term> named) {
+    List<Query.Term> fitting =
+        named.stream()
+            .filter(term -> pattern.edits() == WordPattern.PREFIX && term.text().startsWith(pattern.text()))
+            .sorted(Comparator.comparing(term -> new BytesRef(term.text())))
+            .toList();
+    if (fitting.isEmpty()) {
+      return List.of(anyTerm(pattern));
+    }
+    var choices = new ArrayList<Query>(fitting);
+    String from = pattern.text();
+    boolean included = true;
+    for (Query.Term term : fitting) {
+      if (!term.text().equals(from)) {
+        choices.add(new Query.TermRange(pattern.field(), from, included, term.text(), false));
+      }
+      from = term.text();
+      included = false;
+    }
+    String last = pattern.text() + Character.toString(Character.MAX_CODE_POINT);
+    choices.add(new Query.TermRange(pattern.field(), from, false, last, true));
+    return choices;
   }
 
   private static Query anyTerm(WordPattern pattern) {

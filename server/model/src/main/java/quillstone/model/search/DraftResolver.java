@@ -266,14 +266,20 @@ public final class DraftResolver {
               / IDF_UNITS;
     }
     idf += idfOfUncounted(ProximityTerms.named(open), statistics, counted);
-    ProximityRule rule =
-        ProximityRule.withWords(
-            open.rule(),
-            word ->
-                word instanceof Query.Draft(QueryDraft.Variants(WordPattern fuzzy))
-                    ? new Query.Terms(open.field(), textsOf(fuzzy))
-                    : word);
+    ProximityRule rule = ProximityRule.withExpandedWords(open.rule(), this::listed);
     return new Query.Proximity(open.field(), rule, open.spans(), open.spans() ? (float) idf : 0);
+  }
+
+  private List<Query> listed(WordPattern pattern, List<Query.Term> named) {
+    var others = new ArrayList<>(textsOf(pattern));
+    var choices = new ArrayList<Query>();
+    for (Query.Term term : named) {
+      if (others.remove(term.text())) {
+        choices.add(term);
+      }
+    }
+    choices.add(new Query.Terms(pattern.field(), others));
+    return choices;
   }
 
   /** As in Lucene's spans, a term that no document holds weighs nothing. */

@@ -3,6 +3,7 @@ package quillstone.model.search;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Tag;
@@ -138,10 +139,43 @@ public sealed interface ProximityRule {
 
   /** The same rule about other words. */
   static ProximityRule withWords(ProximityRule rule, UnaryOperator<Query> change) {
+    return replacingWords(rule, terms -> new Word(change.apply(terms)));
+  }
+
+  /**
+   * The same, for words that become patterns or lists. A sloppy phrase keeps two mentions of a term
+   * on two positions only if they are equal words. So there, each term that the phrase also names
+   * becomes a choice of its own.
+   */
+  static ProximityRule withExpandedWords(ProximityRule rule, Expansion expansion) {
+    boolean sloppy = rule instanceof Near near && near.order == Order.SLOPPY && near.maxGaps > 0;
+    List<Query.Term> named =
+        sloppy
+            ? wordsOf(rule).stream().filter(Query.Term.class::isInstance).map(Query.Term.class::cast).toList()
+            : List.of();
+    return replacingWords(
+        rule,
+        word -> {
+          if (!(word instanceof Query.Draft(QueryDraft.Variants(WordPattern pattern)))) {
+            return new Word(word);
+          }
+          List<ProximityRule> choices =
+              expansion.of(pattern, named).stream().<ProximityRule>map(Word::new).toList();
+          return choices.size() == 1 ? choices.getFirst() : new AnyOf(choices);
+        });
+  }
+
+  /** Gives the terms of a pattern, as one or more queries that share none. */
+  interface Expansion {
+    /** Each of the named terms that fits must be one of the queries. */
+    List<Query> of(WordPattern pattern, List<Query.Term> named);
+  }
+
+  private static ProximityRule replacingWords(ProximityRule rule, Function<Query, ProximityRule> change) {
     List<ProximityRule> parts =
-        partsOf(rule).stream().map(part -> withWords(part, change)).toList();
+        partsOf(rule).stream().map(part -> replacingWords(part, change)).toList();
     return switch (rule) {
-      case Word word -> new Word(change.apply(word.terms));
+      case Word word -> change.apply(word.terms);
       case Near near -> new Near(parts, near.order, near.maxGaps);
       case AnyOf _ -> new AnyOf(parts);
       case Widened widened -> new Widened(parts.getFirst(), widened.before, widened.after);
