@@ -19,7 +19,7 @@ Testers showed fourteen ways in which a takedown widened, or an alias showed wha
 | The same, but only where the clause excludes, unless no field took the value | Chosen. Elsewhere the fault only narrows the query. |
 | Refuse every word that has no terms | It would refuse `bank of america`. So a stop word counts only if it is all of an exclusion, of a phrase or of a field's value. |
 
-Lucene's parsers do not tell a leaf whether it is negated. So in a `query_string` that excludes anything, each run of words must have a term, which refuses a little too much.
+Lucene's parsers do not tell a leaf whether it is negated. So in a `query_string` that excludes anything, each run of words must have a term, which refuses a little too much. Where any word of an excluded run will do, each must have one, and that is decided from the parsed tree, so `bank of america -sealed` passes.
 
 The checks of ranges that only filters had now hold for jobs and saved searches too: `lt: now-1y` on a keyword matched every date.
 
@@ -43,4 +43,4 @@ A job does without `LaterFields`, which could make its walk pass over a match. I
 
 Both clauses need feature version 9. Until then `UpgradingSearches` turns them back into what 0.6 sends.
 
-With a slop, an open phrase whose ending also fits one of its other words, as in "seal seal", can match that word alone.
+With a slop, an open phrase whose ending also fitted one of its other words, as in "seal seal", at first matched that word alone. To teach `PhraseFinder` which words share a term would leave nodes of 0.6 wrong. So the prefix is cut into the named terms and the ranges around them, which every release runs.

@@ -603,7 +603,8 @@ class AliasFiltersTest {
   void theEndingOfASloppyPhraseNeedsAWordOfItsOwn(
       String name, String phrase, String misses, String matches) {
     String index = "sloppy-" + name;
-    String query = "{'match_phrase_prefix': {'body': {'query': '%s', 'slop': 3}}}".formatted(phrase);
+    String query =
+        "{'match_phrase_prefix': {'body': {'query': '%s', 'slop': 3}}}".formatted(phrase);
     calls.ok(
         "PUT /" + index,
         """
@@ -614,7 +615,8 @@ class AliasFiltersTest {
          'aliases': {'%s-shown': {'filter': %s}}}"""
             .formatted(index, query));
     for (String text : (misses + "; " + matches).split("; ", -1)) {
-      calls.ok("PUT /%s/_doc/%s".formatted(index, text.replace(' ', '-')), "{'body': '" + text + "'}");
+      calls.ok(
+          "PUT /%s/_doc/%s".formatted(index, text.replace(' ', '-')), "{'body': '" + text + "'}");
     }
     String[] expected = matches.replace(' ', '-').split(";-", -1);
 

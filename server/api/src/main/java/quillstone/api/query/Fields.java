@@ -56,6 +56,8 @@ record Fields(
 
   private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
 
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("(?U)[\\s,;/|]+");
+
   private Fields(FieldExpansion expansion, Map<Field, Float> boosts, Leniency leniency) {
     this(expansion, boosts, leniency, /* isPart= */ false);
   }
@@ -123,15 +125,33 @@ record Fields(
     }
     expansion.count(boosts.size(), text.length());
     checkIsIndexed(text);
-    Field blind =
-        firstLeftOut(
-            field ->
-                TextQueries.tokens(
-                        field,
-                        quoted ? Analyzers.ofPhrases(field) : Analyzers.ofQueries(field),
-                        text,
-                        1)
-                    .isEmpty());
+    checkNoneIsBlind(text, quoted);
+  }
+
+  /**
+   * The same for each word of an excluded text of which any word will do. A sign between them is
+   * idle. A text with no indexed word at all is left to {@link #checkHasWords}.
+   */
+  void checkAlternatives(String text) {
+    if (!expansion.dropped().isStrict() || texts().allMatch(field -> isBlind(field, text, false))) {
+      return;
+    }
+    expansion.count(boosts.size(), text.length());
+    BETWEEN_WORDS
+        .splitAsStream(text)
+        .filter(TypedWord::hasLetterOrDigit)
+        .distinct()
+        .forEach(word -> checkNoneIsBlind(word, /* quoted= */ false));
+  }
+
+  private static boolean isBlind(Field field, String text, boolean quoted) {
+    return TextQueries.tokens(
+            field, quoted ? Analyzers.ofPhrases(field) : Analyzers.ofQueries(field), text, 1)
+        .isEmpty();
+  }
+
+  private void checkNoneIsBlind(String text, boolean quoted) {
+    Field blind = firstLeftOut(field -> isBlind(field, text, quoted));
     if (blind != null) {
       expansion
           .dropped()

@@ -78,9 +78,13 @@ record MatchClauses(Context context) {
     context.beginWords(options);
     var fuzziness = Fuzziness.ofMatch(options);
     boolean allIfNoTerms = options.choice("zero_terms_query", "none", "all").equals("all");
-    if (context.dropped().isInExclusion() && !allIfNoTerms) {
-      fields.checkHasWords(
-          text, type == MatchMode.Type.PHRASE || type == MatchMode.Type.PHRASE_PREFIX);
+    if (context.dropped().isInExclusion()) {
+      if (!allIfNoTerms) {
+        fields.checkHasWords(text, type.isPhrase());
+      }
+      if (!all && !type.isPhrase()) {
+        fields.checkAlternatives(text);
+      }
     }
     var mode =
         new MatchMode(

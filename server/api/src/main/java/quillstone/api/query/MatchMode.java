@@ -63,6 +63,10 @@ record MatchMode(
       return options.real("tie_breaker", this == MOST_FIELDS || this == BOOL_PREFIX ? 1 : 0, 1);
     }
 
+    boolean isPhrase() {
+      return this == PHRASE || this == PHRASE_PREFIX;
+    }
+
     boolean takesFuzziness() {
       return this == BEST_FIELDS || this == MOST_FIELDS || this == BOOL_PREFIX;
     }

@@ -3,12 +3,17 @@ package quillstone.api.query;
 import static quillstone.api.query.Queries.embed;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.Token;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +61,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** One for each run of plain words. They matter once the query proves to exclude something. */
   private final List<Runnable> wordChecks = new ArrayList<>(0);
+
+  /** By each leaf of a run whose words are alternatives, what to check if that is excluded. */
+  private final Map<Query, Runnable> alternativeChecks = new IdentityHashMap<>(0);
 
   private boolean excludes;
 
@@ -152,6 +160,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       Query parsed = parse(text);
       if (excludes || context.dropped().isInExclusion()) {
         wordChecks.forEach(Runnable::run);
+        leavesOf(parsed, context.dropped().isInExclusion())
+            .map(alternativeChecks::get)
+            .filter(Objects::nonNull)
+            .distinct()
+            .forEach(Runnable::run);
       }
       return QueryLimits.checkedParse(
           loose ? LooseWords.resolve(context, options, parsed) : parsed);
@@ -162,6 +175,17 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       String problem = String.valueOf(e.getMessage()).split("\\RWas expecting", 2)[0];
       throw new ApiException(400, "query_shard_exception", "bad query string: " + problem);
     }
+  }
+
+  /** All of them, or else only those that it excludes. */
+  private static Stream<Query> leavesOf(Query query, boolean every) {
+    return switch (query) {
+      case BoostQuery boosted -> leavesOf(boosted.getQuery(), every);
+      case BooleanQuery group ->
+          group.clauses().stream()
+              .flatMap(each -> leavesOf(each.query(), every || each.isProhibited()));
+      default -> every ? Stream.of(query) : Stream.empty();
+    };
   }
 
   @Override
@@ -190,6 +214,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       wordChecks.add(check);
       if (words == null && name != null && !name.equals(getField())) {
         check.run();
+      }
+      if (words != null && !all && !unquoted.type().isPhrase()) {
+        Runnable each = () -> fields.checkAlternatives(text);
+        leavesOf(words, /* every= */ true).forEach(leaf -> alternativeChecks.put(leaf, each));
       }
     }
     run = text.contains(" ") ? words : null;
@@ -227,10 +255,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   @Override
   protected @Nullable Query getPrefixQuery(@Nullable String name, String text) {
+    Fields fields = fieldsOf(name);
+    if (analyzeWildcard && context.dropped().isStrict()) {
+      wordChecks.add(() -> fields.checkHasWords(text, /* quoted= */ false));
+    }
     return best(
-        fieldsOf(name),
-        text.length(),
-        each -> context.text().prefix(each, text, analyzeWildcard, all));
+        fields, text.length(), each -> context.text().prefix(each, text, analyzeWildcard, all));
   }
 
   @Override

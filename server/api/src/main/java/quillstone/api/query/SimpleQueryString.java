@@ -2,20 +2,22 @@ package quillstone.api.query;
 
 import static quillstone.api.query.Queries.embed;
 
+import java.util.ArrayList;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
-  private static final Pattern EXCLUDED_WORDS =
-      Pattern.compile("(?<![^\\s(|+])-(?:\\([^()*~\"]++\\)|[^\\s()|+*~\"]++(?![*~]))");
-
   private final Context context;
   private final boolean loose;
   private final Fields fields;
@@ -43,21 +45,74 @@ final class SimpleQueryString extends SimpleQueryParser {
     var parser = new SimpleQueryString(context, options);
     Query parsed = parser.parse(plain);
     if (context.dropped().isStrict() && !parser.loose) {
-      // Lucene's parser leaves no trace of a word that it has dropped.
       if (context.dropped().isInExclusion()) {
         parser.fields.checkHasWords(plain, /* quoted= */ false);
       }
-      EXCLUDED_WORDS
-          .matcher(plain)
-          .results()
-          .forEach(
-              words ->
-                  parser.fields.checkHasWords(words.group().substring(1), /* quoted= */ false));
+      parser.checkExcluded(parser.new Outline().parse(plain), context.dropped().isInExclusion());
     }
     return Queries.withMinimum(
         QueryLimits.checkedParse(
             parser.loose ? LooseWords.resolve(context, options, parsed) : parsed),
         Queries.minimumOf(options));
+  }
+
+  /**
+   * Lucene's parser leaves no trace of a word that it has dropped. This one keeps each that will be
+   * analyzed, as a term.
+   */
+  private final class Outline extends SimpleQueryParser {
+    Outline() {
+      super(null, Map.of(), SimpleQueryString.this.flags);
+      setDefaultOperator(SimpleQueryString.this.getDefaultOperator());
+    }
+
+    @Override
+    protected Query newDefaultQuery(String text) {
+      return new TermQuery(new Term("", text));
+    }
+
+    @Override
+    protected Query newPrefixQuery(String text) {
+      return analyzeWildcard ? newDefaultQuery(text) : MatchNoDocsQuery.INSTANCE;
+    }
+
+    @Override
+    protected Query newPhraseQuery(String text, int slop) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+
+    @Override
+    protected Query newFuzzyQuery(String text, int edits) {
+      return MatchNoDocsQuery.INSTANCE;
+    }
+  }
+
+  /** A stop word is idle only where something else is required with it. */
+  private void checkExcluded(Query outline, boolean excluded) {
+    if (excluded && outline instanceof TermQuery word) {
+      fields.checkHasWords(word.getTerm().text(), /* quoted= */ false);
+      if (!all) {
+        fields.checkAlternatives(word.getTerm().text());
+      }
+    } else if (outline instanceof BooleanQuery group) {
+      var together = new ArrayList<String>();
+      boolean demandsMore = false;
+      for (BooleanClause clause : group) {
+        if (clause.isRequired() && clause.query() instanceof TermQuery word) {
+          together.add(word.getTerm().text());
+        } else {
+          checkExcluded(clause.query(), excluded || clause.isProhibited());
+          demandsMore |= clause.isRequired() && !isNegation(clause.query());
+        }
+      }
+      if (excluded && !together.isEmpty() && !demandsMore) {
+        fields.checkHasWords(String.join(" ", together), /* quoted= */ false);
+      }
+    }
+  }
+
+  private static boolean isNegation(Query outline) {
+    return outline instanceof BooleanQuery group && !group.getClauses(Occur.MUST_NOT).isEmpty();
   }
 
   @Override

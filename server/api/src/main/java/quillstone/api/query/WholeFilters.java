@@ -36,9 +36,11 @@ final class WholeFilters {
         phrase.terms().forEach(term -> words.add(new Query.Term(field.name(), term)));
         words.set(words.size() - 1, new Query.Draft(new QueryDraft.Variants(ending)));
         ProximityRule row = ProximityRules.row(field, words, phrase.positions());
-        yield unlisted(phrase.slop() == 0
-            ? ProximityRules.query(field, row)
-            : ProximityRules.sloppy(field, row, phrase.slop()), mapping);
+        yield unlisted(
+            phrase.slop() == 0
+                ? ProximityRules.query(field, row)
+                : ProximityRules.sloppy(field, row, phrase.slop()),
+            mapping);
       }
       case Query.Draft(QueryDraft.OpenProximity(Query.Proximity open)) ->
           new Query.Proximity(
@@ -54,7 +56,9 @@ final class WholeFilters {
   private static List<Query> anyTermApart(WordPattern pattern, List<Query.Term> named) {
     List<Query.Term> fitting =
         named.stream()
-            .filter(term -> pattern.edits() == WordPattern.PREFIX && term.text().startsWith(pattern.text()))
+            .filter(
+                term ->
+                    pattern.edits() == WordPattern.PREFIX && term.text().startsWith(pattern.text()))
             .sorted(Comparator.comparing(term -> new BytesRef(term.text())))
             .toList();
     if (fitting.isEmpty()) {

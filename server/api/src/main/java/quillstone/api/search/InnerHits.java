@@ -145,7 +145,14 @@ record InnerHits(
   HitWriter writer(SearchPlan plan, Function<SearchRequest, InnerHits> asReadBy) {
     var writers = new FieldWriters(plan, own -> asReadBy.apply(own).fields);
     return new HitWriter(
-        plan, sorting, own -> asReadBy.apply(own).sorting, writers, showsVersions, fetch.revisions(), _ -> "", plan.notes());
+        plan,
+        sorting,
+        own -> asReadBy.apply(own).sorting,
+        writers,
+        showsVersions,
+        fetch.revisions(),
+        _ -> "",
+        plan.notes());
   }
 
   /** Writes the field {@code hits} of one group. */

@@ -25,7 +25,8 @@ import quillstone.model.search.Value;
  *
  * @param ifUnmapped its type until it is mapped, which may happen between two pages
  * @param indexed if not, every document lacks it, and the shards are not told of it
- * @param borrowed whether only other indices of the search have it. Its hits still show it as unmapped
+ * @param borrowed whether only other indices of the search have it. Its hits still show it as
+ *     unmapped
  */
 record SortedField(
     Field field,

@@ -151,7 +151,10 @@ public sealed interface ProximityRule {
     boolean sloppy = rule instanceof Near near && near.order == Order.SLOPPY && near.maxGaps > 0;
     List<Query.Term> named =
         sloppy
-            ? wordsOf(rule).stream().filter(Query.Term.class::isInstance).map(Query.Term.class::cast).toList()
+            ? wordsOf(rule).stream()
+                .filter(Query.Term.class::isInstance)
+                .map(Query.Term.class::cast)
+                .toList()
             : List.of();
     return replacingWords(
         rule,
@@ -171,7 +174,8 @@ public sealed interface ProximityRule {
     List<Query> of(WordPattern pattern, List<Query.Term> named);
   }
 
-  private static ProximityRule replacingWords(ProximityRule rule, Function<Query, ProximityRule> change) {
+  private static ProximityRule replacingWords(
+      ProximityRule rule, Function<Query, ProximityRule> change) {
     List<ProximityRule> parts =
         partsOf(rule).stream().map(part -> replacingWords(part, change)).toList();
     return switch (rule) {
