@@ -5,7 +5,6 @@ import static quillstone.api.query.Queries.embed;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -63,7 +62,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final List<Runnable> wordChecks = new ArrayList<>(0);
 
   /** By each leaf of a run whose words are alternatives, what to check if that is excluded. */
-  private final Map<Query, Runnable> alternativeChecks = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Query, Runnable> alternativeChecks = new IdentityHashMap<>(0);
 
   private boolean excludes;
 
