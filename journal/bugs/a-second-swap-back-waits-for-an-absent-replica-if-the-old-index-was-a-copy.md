@@ -6,4 +6,4 @@
 
 **Cause.** It is not traced. `CatchUp.outranksStrandedWrites` wants every other edge into the target to have caught up. The guess was that the edge from the deleted source loses that stage, but in the tests' model of the copies it keeps it.
 
-**Test.** None shows it yet.
+**Test.** `SwapBackTest` is expected to fail.

@@ -259,6 +259,20 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
+  @KnownBug("a-receipt-says-erased-before-a-deleted-member-served-the-text")
+  void aMemberThatJoinsWithTheTextAndIsDeletedMovesTheTimeOn() {
+    var documents = s.cluster.node(X).front().own().apply(entry("dockets"));
+    var _ = s.world.await(documents.write(List.of(s.put()), 2 * SECONDS));
+    Instant beforeTheJoin = closeAReceipt();
+
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    var _ = s.world.await(collections.delete(List.of(dockets), /* separate= */ true, TERMS));
+    s.world.runFor(3 * MANY_PASSES);
+
+    assertThat(shownErased()).isAfter(beforeTheJoin);
+  }
+
+  @Test
   void oneThatHeldADeletedIndexOfTheLineageHoldsItUp() {
     var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
     deleteDocketsWithoutAHolder();

@@ -10,6 +10,7 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
+import quillstone.testkit.KnownBug;
 
 /** A copy replaces a document of another routing only if its source has done so. */
 class RoutedCopiesTest {
@@ -42,6 +43,18 @@ class RoutedCopiesTest {
     assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
         .hasMessageContaining("another routing");
     assertThat(cluster.texts(b)).containsEntry("x", "theirs");
+  }
+
+  @Test
+  @KnownBug("a-swap-undoes-a-later-delete-in-the-copy-once-another-routing-has-deleted-the-id-too")
+  void aSwapUndoesNoDeleteInTheCopyThatAnotherRoutingsHasFollowed() {
+    cluster.reindex(a, b);
+    put(a, "ours");
+    delete(b, "ours");
+    delete(b, "theirs");
+
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("written in both");
   }
 
   @Test
