@@ -66,6 +66,8 @@ class WidenedExclusionsTest {
       textBlock =
           """
           '*'    ; 'body'       ; false
+          ``     ; 'body'       ; false
+          ``     ; '*'          ; true
           'body' ; 'body', 'n*' ; false
           'b*'   ; 'bo*'        ; false
           'b*'   ; 'b*^2'       ; true

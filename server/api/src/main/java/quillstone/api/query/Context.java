@@ -125,6 +125,10 @@ record Context(
 
   /** What a clause searches that names no field. */
   List<String> defaultFields() {
+    return defaultFieldsOf(mapping);
+  }
+
+  static List<String> defaultFieldsOf(Mapping mapping) {
     List<String> named = mapping.rules().defaultFields();
     return named.isEmpty() ? List.of("*") : named;
   }

@@ -21,7 +21,7 @@ public final class MappingChange {
   /** They may come in either order. */
   public MappingChange(Mapping one, Mapping other) {
     int shared = Math.min(one.added().size(), other.added().size());
-    List<Field> later = laterDefaults(one.rules().defaultFields(), other.rules().defaultFields());
+    List<Field> later = laterDefaults(Context.defaultFieldsOf(one), Context.defaultFieldsOf(other));
     this.one = with(one.asOf(shared), later);
     this.other = with(other.asOf(shared), later);
     keepsSettings = settingsOf(this.one).equals(settingsOf(this.other));
