@@ -11,6 +11,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,7 +94,6 @@ class RivalTakedownsTest {
   }
 
   @Test
-  @KnownBug("a-repeat-during-a-join-replaces-an-acknowledged-receipt")
   void aRepeatDuringAJoinGetsTheFirstReceipt() {
     create("old", "new");
     String first = receiptOf(takeDown(X, "old"));
@@ -109,9 +109,27 @@ class RivalTakedownsTest {
     assertThat(receiptOf(repeat)).isEqualTo(first);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new", "old,new"})
+  void twoInALineageGetOneReceiptThoughAnIndexChangesBeforeEitherHasSpread(String changed) {
+    storeTwoReceiptsAndChange(changed.split(","));
+    s.world.runFor(100 * MILLIS);
+
+    assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
+  }
+
   @Test
   @KnownBug("overlapping-takedowns-get-two-receipts-while-a-lineage-gains-fields")
-  void twoInALineageGetOneReceiptThoughAnIndexChangesBeforeEitherHasSpread() {
+  void soTheyDoIfTheCoordinatorsThenRestart() {
+    storeTwoReceiptsAndChange("old", "new");
+    List.of(X, Y).forEach(s::crash);
+    List.of(X, Y).forEach(s.cluster::start);
+    s.world.runFor(5 * SECONDS);
+
+    assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
+  }
+
+  private void storeTwoReceiptsAndChange(String... changed) {
     create("old", "new");
     join("old", "new");
     var catalog = service(X).catalog();
@@ -119,11 +137,9 @@ class RivalTakedownsTest {
       var own = s.cluster.node(X).front().own().apply(catalog.named(name));
       var _ = s.world.await(own.write(List.of(s.takedown()), 2 * SECONDS));
     }
-    var change = new CollectionCommand.Shut(List.of(catalog.named("old").id()), false);
+    List<Integer> ids = Stream.of(changed).map(name -> catalog.named(name).id()).toList();
+    var change = new CollectionCommand.Shut(ids, false);
     var _ = s.world.await(service(X).give(change, Requester.INSIDE));
-    s.world.runFor(100 * MILLIS);
-
-    assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
   }
 
   private void create(String... names) {

@@ -161,7 +161,7 @@ public record LineageDocuments(
         Map<Integer, Change> theirs = held.get(ids.apply(place));
         if (theirs != null && seen.add(ids.apply(place))) {
           theirs.put(collection.id(), requireNonNull(takedownAt(place)));
-          RivalReceipts.replacements(heirs, theirs)
+          RivalReceipts.replacements(heirs, theirs, finished.memberChanges())
               .forEach(
                   (member, write) ->
                       writes.computeIfAbsent(member, _ -> new ArrayList<>()).add(write));

@@ -1,8 +1,7 @@
 package quillstone.records.lineage;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,12 +14,12 @@ import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionEntry;
 
 /**
- * Settles between takedowns of one id that overlapped in different members of a lineage, so that
- * each member has decided on a receipt of its own. The earliest replaces the others.
+ * Settles between the receipts that different members of a lineage have stored for one id.
  *
- * <p>None of those was acknowledged, since an answer waits until all members have the same. And a
- * member's receipt only ever gives way to an earlier one, so one that all have is final. Receipts
- * from before the members were joined may have been acknowledged apart, and are left alone.
+ * <p>A receipt from before the members last changed may have been acknowledged apart, and is left
+ * alone, as are its copies. So is one that says erased. Any other gives way to the earliest of
+ * those, or if there is none, to the earliest of all. It was not acknowledged, since an answer
+ * waits until nothing is left to replace.
  */
 final class RivalReceipts {
   private static final Comparator<Change> EARLIEST_FIRST =
@@ -35,32 +34,42 @@ final class RivalReceipts {
    * @param held the id's takedown in each member, by the member's id
    */
   static Map<CollectionEntry, Write> replacements(
-      List<CollectionEntry> members, Map<Integer, Change> held) {
-    var writes = new LinkedHashMap<CollectionEntry, Write>();
-    if (!members.stream().allMatch(member -> isRecent(held, member))) {
-      return writes;
-    }
-    List<Change> all =
-        members.stream().map(member -> requireNonNull(held.get(member.id()))).toList();
-    if (all.stream().allMatch(each -> Arrays.equals(each.body(), all.getFirst().body()))) {
-      return writes;
-    }
-    Change first = all.stream().min(EARLIEST_FIRST).orElseThrow();
-    Receipt stands = Receipt.parse(first.body());
-    for (int i = 0; i < members.size(); i++) {
-      Change own = all.get(i);
-      if (!Receipt.parse(own.body()).equals(stands)) {
-        var rival = new Condition.Stands(own.version().writeId());
-        writes.put(members.get(i), stands.takedown(own.key().id()).onCondition(rival));
+      List<CollectionEntry> members, Map<Integer, Change> held, MemberChanges changes) {
+    List<Integer> ids = MemberChanges.idsOf(members);
+    var recent = new LinkedHashMap<CollectionEntry, Change>();
+    var older = new ArrayList<Change>();
+    for (CollectionEntry member : members) {
+      Change own = held.get(member.id());
+      if (own == null) {
+        return Map.of();
+      }
+      if (Receipt.isOpen(own.version()) && own.version().begunBy() >= changes.since(member, ids)) {
+        recent.put(member, own);
+      } else {
+        older.add(own);
       }
     }
+    if (recent.isEmpty() || areAlike(List.copyOf(held.values()))) {
+      return Map.of();
+    }
+    List<Receipt> standing =
+        (older.isEmpty()
+                ? recent.values().stream().sorted(EARLIEST_FIRST).limit(1)
+                : older.stream().sorted(EARLIEST_FIRST))
+            .map(each -> Receipt.parse(each.body()).withErased(null))
+            .toList();
+    var writes = new LinkedHashMap<CollectionEntry, Write>();
+    recent.forEach(
+        (member, own) -> {
+          if (!standing.contains(Receipt.parse(own.body()))) {
+            var rival = new Condition.Stands(own.version().writeId());
+            writes.put(member, standing.getFirst().takedown(own.key().id()).onCondition(rival));
+          }
+        });
     return writes;
   }
 
-  private static boolean isRecent(Map<Integer, Change> held, CollectionEntry member) {
-    Change takedown = held.get(member.id());
-    return takedown != null
-        && Receipt.isOpen(takedown.version())
-        && takedown.version().begunBy() >= member.revision();
+  private static boolean areAlike(List<Change> all) {
+    return all.stream().allMatch(each -> Arrays.equals(each.body(), all.getFirst().body()));
   }
 }
