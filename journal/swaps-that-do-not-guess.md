@@ -37,4 +37,4 @@ It is refused while another index of the alias shows the id. Deleting in all of 
 
 - A put through a rolled-over alias still leaves the earlier index's version, as in OpenSearch.
 - A put that got 500 before a rollover, and is on an absent replica alone, can show after a delete through the alias.
-- A reindex into an alias does not look for the takedowns of its other lineages.
+- A reindex does not look for the takedowns of an alias's other lineages, so it refuses such an alias as its target.

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** An alias goes to an index that is no copy: by a rollover, a reload, or a mistake. */
 class MovedAliasesTest {
@@ -246,6 +247,36 @@ class MovedAliasesTest {
     }
 
     assertThat(calls.ids("part-2", "")).containsExactly("1");
+  }
+
+  @Test
+  void aReindexIntoAnAliasRevivesNoTakedownOfItsOtherIndices() {
+    create("staged");
+    calls.ok("POST /staged/_takedown/1", "");
+    calls.ok("POST /_aliases", ROLLOVER.formatted("staged"));
+    calls.ok("PUT /staging", "");
+    calls.ok("PUT /staging/_doc/1", "{}");
+    String reindex = "{'source':{'index':'staging'},'dest':{'index':'staged'}}";
+
+    assertThat(calls.send("POST /_reindex", reindex).text()).contains("staged-1,staged-2/_lineage");
+    assertThat(calls.ids("staged", "")).isEmpty();
+  }
+
+  @Test
+  @KnownBug("retiring-a-rolled-over-index-drops-its-takedowns-unless-it-got-the-alias-first")
+  void theTakedownsOfAFormerWriteIndexOutlastIt() {
+    calls.ok("PUT /paired-1", "");
+    calls.ok("PUT /paired-2", "");
+    calls.ok(
+        "POST /_aliases",
+        "{'actions':[{'add':{'index':'paired-1','alias':'paired','is_write_index':true}},"
+            + "{'add':{'index':'paired-2','alias':'paired'}}]}");
+    calls.ok("POST /paired-1/_takedown/1", "");
+    calls.ok("POST /_aliases", ROLLOVER.formatted("paired"));
+
+    var _ = calls.send("DELETE /paired-1", "");
+
+    assertThat(calls.send("PUT /paired/_doc/1", "{}").status()).isEqualTo(410);
   }
 
   private void create(String alias) {

@@ -79,6 +79,7 @@ record ReindexRequest(
           "action_request_validation_exception",
           "reindex cannot write into an index that it reads from [" + target.name() + "]");
     }
+    requireOneLineage(name, target, names.besides(name, target), sources);
     boolean unchanged = kept.equals(SourceChoice.ALL);
     long maxDocs = options.limits().maxDocs();
     boolean everything =
@@ -112,5 +113,20 @@ record ReindexRequest(
           default -> ReindexRule.Mode.EXTERNAL;
         };
     return creates ? ReindexRule.Mode.CREATE : versioning;
+  }
+
+  /** A copy gets the takedowns of its target and its sources, and none of another lineage. */
+  private static void requireOneLineage(
+      String alias, Index target, List<Index> others, List<Matches> sources) {
+    for (Index other : others) {
+      int lineage = other.entry().lineage();
+      if (lineage != target.entry().lineage()
+          && sources.stream().noneMatch(each -> each.index().entry().lineage() == lineage)) {
+        throw ApiException.badRequest(
+            ("a reindex into alias [%1$s] could bring back what was taken down in [%2$s]. If an id means the"
+                    + " same in both, join them with POST /%2$s,%3$s/_lineage. Otherwise name [%3$s] as the target")
+                .formatted(alias, other.name(), target.name()));
+      }
+    }
   }
 }
