@@ -10,4 +10,6 @@ Case: `a-feeds-replay-during-a-restore-undoes-the-backups-deletes-and-redactions
 
 **Test.** `RestoreSafetyTest.aVersionedWriteDuringARestoreEndsAsIfTheBackupHadComeFirst`.
 
+**The oracle.** It let a restored write replace only a lower number, so `RESTORE` seeds 159, 297 and 434 failed on this very fix. It now lets a restored write, and no other, replace a client's exclusive write of the same number. One of the two acknowledged writes must lose, and outside a restore the replay would have got 409.
+
 **Cost.** A read for each versioned copy that is refused, as in a resumed shard.

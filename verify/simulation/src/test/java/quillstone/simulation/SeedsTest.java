@@ -49,7 +49,8 @@ class SeedsTest {
     "COLLECTIONS, 5004314",
     "COLLECTIONS, 5004605",
     "COLLECTIONS, 5008391",
-    "COLLECTIONS, 5011082"
+    "COLLECTIONS, 5011082",
+    "CONDITIONS, 387"
   })
   void soDoTheSeedsThatOnceFailed(Scale scale, int seed) throws InterruptedException {
     requireEveryPromise(scale, seed, 1);

@@ -451,8 +451,10 @@ final class Operation {
     } else if (!done) {
       Version version = settled.version();
       byte[] receipt = version.takenDown() ? settled.body() : new byte[0];
+      boolean doubted = claimant == null ? inDoubt : claimant.isInDoubt();
       for (Item item = last; item != null; item = item.earlier) {
-        boolean liveBefore = item.earlier == null ? wasLive : isPut(item.earlier);
+        boolean liveBefore =
+            doubted ? isPut(item) : item.earlier == null ? wasLive : isPut(item.earlier);
         Refused refusal =
             firstDelete != null && item.index < firstDelete.index
                 ? requireNonNull(item.write).conflictWith(base)
@@ -467,7 +469,7 @@ final class Operation {
                     receipt,
                     replaced || item.index != last.index,
                     /* offsite= */ null,
-                    claimant == null ? inDoubt : claimant.isInDoubt()));
+                    doubted));
       }
       progressed();
       end();

@@ -200,6 +200,10 @@ public final class SimCluster {
     world.after(300 * MILLIS, () -> start(id));
   }
 
+  public boolean wasRefusedForItsCatalog(NodeId id) {
+    return refusedCatalogs.contains(id);
+  }
+
   /** The data nodes that have been refused so, or that run and have not joined. */
   public List<NodeId> keptFromJoining() {
     return shape.withRole(Role.DATA).stream()

@@ -171,6 +171,10 @@ public final class Overrides {
   private void giveUpRefusedCatalogs() {
     Ledger ledger = cluster.register().ledger();
     List<NodeId> nodes = cluster.keptFromJoining();
+    if (nodes.stream().anyMatch(cluster::wasRefusedForItsCatalog) && !catalog.mayConflict()) {
+      throw new IllegalStateException(
+          "one of " + nodes + " was refused for its catalog needlessly");
+    }
     if (ledger != null
         && ledger.ancestry() != null
         && ledger.lostAfter() == null
@@ -182,22 +186,41 @@ public final class Overrides {
     world.after(SECONDS, this::giveUpRefusedCatalogs);
   }
 
-  /** The status may ask for an empty folder instead. */
+  /** Only those that were refused, or that the status names. It may ask for an empty folder. */
   private void giveUp(List<NodeId> nodes, SimNode controller) {
     var _ =
         controller
             .control()
             .status(SECONDS)
-            .thenAccept(status -> world.after(0, () -> emptyIfAsked(nodes, status.waits())));
-    var _ = controller.control().acceptLoss(Requester.INSIDE, 0, nodes, SECONDS);
+            .thenAccept(
+                status -> {
+                  List<NodeId> named =
+                      nodes.stream().filter(node -> isToBeGivenUp(node, status.waits())).toList();
+                  if (!named.isEmpty()) {
+                    world.after(0, () -> emptyIfAsked(named, status.waits()));
+                    var _ = controller.control().acceptLoss(Requester.INSIDE, 0, named, SECONDS);
+                  }
+                });
+  }
+
+  private boolean isToBeGivenUp(NodeId node, List<String> waits) {
+    return cluster.wasRefusedForItsCatalog(node)
+        || waits.stream().anyMatch(wait -> wait.matches(catalogOf(node) + ".*"));
+  }
+
+  private static String catalogOf(NodeId node) {
+    return "the catalog on \\[[^]]*\\b" + node + "\\b";
   }
 
   private void emptyIfAsked(List<NodeId> nodes, List<String> waits) {
     for (NodeId node : nodes) {
-      String advice = "the catalog on \\[[^]]*\\b" + node + "\\b.*empty folder.*";
+      String advice = catalogOf(node) + ".*empty folder.*";
       if (cluster.keptFromJoining().contains(node)
           && waits.stream().anyMatch(wait -> wait.matches(advice))) {
-        var _ = disks.takeOut(node);
+        catalog.emptyOnAdvice(
+            () -> {
+              var _ = disks.takeOut(node);
+            });
         cluster.start(node);
       }
     }

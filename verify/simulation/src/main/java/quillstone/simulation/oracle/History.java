@@ -207,7 +207,10 @@ final class History {
     Version version = written.head().version();
     Version before = attempt.floorAtStart;
     List<Change> bases = searchableFrom(before, attempt.started);
-    boolean conflicts = bases.stream().allMatch(seen -> !Succession.mayFollow(write, seen.head()));
+    boolean conflicts =
+        bases.stream()
+            .noneMatch(
+                seen -> Succession.mayFollow(write, seen.head()) || winsTie(write, seen.version()));
     if (write.action() != Action.TAKEDOWN && (conflicts || !version.isAbove(before))) {
       throw WRITES_KEEP_THEIR_ORDER.broken(attempt + " began after " + before + " was safe");
     }
@@ -231,6 +234,9 @@ final class History {
         && !written.inDoubt()) {
       throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
     }
+    if (written.inDoubt()) {
+      checkDoubt(attempt, written);
+    }
     raiseFloor(version, attempt.started);
     if (!written.overwritten()) {
       attempt.version = version;
@@ -243,6 +249,26 @@ final class History {
     if (isCounted() && !count.allows(true) && !count.allows(false)) {
       throw Promise.EXISTENCE_CHANGES_ONCE.broken(count + " after " + attempts);
     }
+  }
+
+  /** Only a rival excuses doubt, and a write in doubt must claim no change. */
+  private void checkDoubt(Attempt attempt, Outcome.Written written) {
+    boolean rivalled =
+        attempts.stream()
+            .filter(it -> it.started != attempt.started)
+            .anyMatch(it -> !it.acknowledged() || it.ended() > attempt.started);
+    if (!rivalled || written.wasLive() != (attempt.write.action() == Action.PUT)) {
+      throw LINEARIZABLE_GET.broken(attempt + " is in doubt with no rival, or claims a change");
+    }
+  }
+
+  /** A backup's copy replaces a client's write of the same number, unless that was external_gte. */
+  private static boolean winsTie(Write write, Version held) {
+    return write.restored()
+        && write.externalVersion() > 0
+        && write.externalVersion() == held.external()
+        && held.hasBallot()
+        && held.plainStamp().view() == 0;
   }
 
   /**

@@ -73,6 +73,7 @@ public final class CatalogDriver {
   private int serial = 1_000_000;
 
   private int givenUp;
+  private int emptiedOnAdvice;
 
   public CatalogDriver(SimCluster cluster, Dice dice) {
     this.cluster = cluster;
@@ -101,6 +102,18 @@ public final class CatalogDriver {
 
   public void noteNodeGivenUp() {
     givenUp++;
+  }
+
+  /** A folder that the cluster asked to have emptied excuses no loss. */
+  public void emptyOnAdvice(Runnable emptying) {
+    int before = damage().wiped();
+    emptying.run();
+    emptiedOnAdvice += damage().wiped() - before;
+  }
+
+  /** Whether anything has happened after which a stored catalog may conflict with the cluster's. */
+  public boolean mayConflict() {
+    return damage().excuses(new Damage(0, 0, 0));
   }
 
   /** Call it on a cluster that has healed. */
@@ -242,7 +255,7 @@ public final class CatalogDriver {
     List<Drive> drives =
         cluster.shape().withRole(Role.DATA).stream().map(it -> world.machine(it).drive()).toList();
     return new Damage(
-        drives.stream().mapToInt(Drive::timesWiped).sum(),
+        drives.stream().mapToInt(Drive::timesWiped).sum() - emptiedOnAdvice,
         drives.stream().mapToInt(Drive::timesRestored).sum(),
         givenUp);
   }
