@@ -46,7 +46,7 @@ record RoutingGate(Documents documents, ControlClient controllers, CollectionEnt
                 (_, _) ->
                     controllers.state().catalog().isCurrent(collection) ? UNRECORDED : CHANGED);
     // The others need no controller, and there may be takedowns among them.
-    return PartialWrites.write(
+    return PartialWrites.writeDuringChange(
         documents, writes, terms, write -> !write.needsRoutedOrder(), refusal);
   }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /**
  * Mappings that grow on a real cluster. Changes go through one coordinator, and checks through
@@ -115,12 +114,20 @@ class LiveMappingTest {
   }
 
   @Test
-  @KnownBug("a-bulks-takedown-overtakes-an-earlier-put-that-brings-a-new-field")
   void aBulksTakedownFollowsAnEarlierPutThatBringsAField() {
     one.ok("PUT /ordered", "{}");
     String bulk = "{'index':{'_id':'1'}}\n{'bilby':1}\n{'takedown':{'_id':'1'}}\n";
 
     assertThat(one.ok("POST /ordered/_bulk", bulk).findValuesAsText("status"))
+        .containsExactly("201", "200");
+  }
+
+  @Test
+  void aBulksTakedownFollowsAnIndexsFirstRoutedPut() {
+    one.ok("PUT /tenants", "{}");
+    String bulk = "{'index':{'_id':'1','routing':'a'}}\n{}\n{'takedown':{'_id':'1'}}\n";
+
+    assertThat(one.ok("POST /tenants/_bulk", bulk).findValuesAsText("status"))
         .containsExactly("201", "200");
   }
 

@@ -54,7 +54,7 @@ public record DynamicDocuments(
                 accepted ->
                     accepted.isEmpty() ? completedFuture(CHANGED) : addFields(accepted, terms));
     // The others need no controller, and there may be takedowns among them.
-    return PartialWrites.write(
+    return PartialWrites.writeDuringChange(
             documents, writes, terms, write -> !PutValidator.awaitsFields(write), refusal)
         .thenApply(
             outcomes ->

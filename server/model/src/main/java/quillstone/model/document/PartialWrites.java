@@ -22,12 +22,35 @@ public final class PartialWrites {
       WriteTerms terms,
       Predicate<Write> admits,
       CompletableFuture<Outcome> refusal) {
+    return write(documents, writes, terms, admits, refusal, /* takedownsPass= */ true);
+  }
+
+  /**
+   * The same where the index is changing for the writes that are not admitted. Their caller sends
+   * them again unseen, so their ids' later takedowns get the refusal too, and stay behind them.
+   */
+  public static CompletableFuture<List<Outcome>> writeDuringChange(
+      Documents documents,
+      List<Write> writes,
+      WriteTerms terms,
+      Predicate<Write> admits,
+      CompletableFuture<Outcome> refusal) {
+    return write(documents, writes, terms, admits, refusal, /* takedownsPass= */ false);
+  }
+
+  private static CompletableFuture<List<Outcome>> write(
+      Documents documents,
+      List<Write> writes,
+      WriteTerms terms,
+      Predicate<Write> admits,
+      CompletableFuture<Outcome> refusal,
+      boolean takedownsPass) {
     var admitted = new ArrayList<Write>();
     var refused = new BitSet();
     var refusedIds = new HashSet<String>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
-      boolean inOrder = write.action() == Action.TAKEDOWN || !refusedIds.contains(write.id());
+      boolean inOrder = (takedownsPass && write.action() == Action.TAKEDOWN) || !refusedIds.contains(write.id());
       if (inOrder && admits.test(write)) {
         admitted.add(write);
       } else {
