@@ -90,6 +90,33 @@ class RestoreSafetyTest {
   }
 
   @Test
+  void aFeedWaitsForTheEndOnlyIfTheBackupHasRoutings() {
+    Path plain = backUp("shared-out", 8);
+    for (int id = 0; id < 8; id++) {
+      one.ok("PUT /shared-out/_doc/t" + id + "?routing=a", "{'title':'tenant'}");
+    }
+    Path routed = folder.resolve("routed");
+    run("backup", "shared-out", routed).expectSuccess();
+    run("restore", "fed", plain, NO_LIST, "--part", "1/2").expectSuccess();
+    run("restore", "tenants", routed, NO_LIST, "--part", "1/2").expectSuccess();
+
+    assertThat(feed("fed")).containsOnly(201);
+    assertThat(feed("tenants")).containsOnly(503);
+    one.ok("POST /tenants/_takedown/0", "");
+
+    run("restore", "tenants", routed, NO_LIST, "--part", "2/2").expectSuccess();
+    assertThat(feed("tenants")).containsOnly(409);
+    assertThat(one.ids("tenants", "{'query':{'match':{'title':'tenant'}}}")).hasSize(8);
+  }
+
+  private List<Integer> feed(String index) {
+    String put = "PUT /%s/_doc/t%d?version=9&version_type=external";
+    return IntStream.range(0, 8)
+        .mapToObj(id -> one.send(put.formatted(index, id), "{'title':'other'}").status())
+        .toList();
+  }
+
+  @Test
   void partsMayStartTogether() {
     Path backup = backUp("shares", 6);
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -280,6 +281,9 @@ public final class RestoreCommand implements Callable<Integer> {
                 ParallelWork.MAX_PARALLEL)
             : parallel;
     RestoreRequests.Progress begun = requests.beginRestore(false);
+    if (begun.asksForRoutings() && hasRoutings(backup)) {
+      requests.announceRoutings();
+    }
     if (begun.ofWholeCluster()) {
       restoreSettings(session, manifest.settings());
     }
@@ -312,6 +316,26 @@ public final class RestoreCommand implements Callable<Integer> {
           "This part is written. The command that writes the last one ends the restore.");
     }
     System.out.println(tally.summary());
+  }
+
+  /** The manifest does not say. */
+  private static boolean hasRoutings(Backup backup) throws IOException, InterruptedException {
+    var found = new AtomicBoolean();
+    ParallelWork.forEach(
+        backup.manifest().shards(),
+        ParallelWork.localParallel(),
+        shard -> {
+          if (!found.get()) {
+            backup.read(
+                shard,
+                (_, bundle) -> {
+                  if (bundle.writes().stream().anyMatch(write -> write.routing() != null)) {
+                    found.set(true);
+                  }
+                });
+          }
+        });
+    return found.get();
   }
 
   /** Before any document, since searches see those. What the operator has set here since stays. */

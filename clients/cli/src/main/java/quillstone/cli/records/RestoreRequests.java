@@ -40,12 +40,14 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
    * @param nextBundles of the shards that were begun bundle by bundle, as by an earlier release
    * @param ofWholeCluster whether the cluster was created for it
    * @param listParameter names the list in its bundles. Empty if an earlier release answered
+   * @param asksForRoutings whether the index must be told if the backup has routings
    */
   record Progress(
       Set<Integer> finished,
       Map<Integer, Integer> nextBundles,
       boolean ofWholeCluster,
-      String listParameter) {}
+      String listParameter,
+      boolean asksForRoutings) {}
 
   /** Says that another command has bound the restore to a later list. */
   static final class LaterListException extends IOException {
@@ -89,6 +91,15 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
    * @param takedownsInPlace whether those of the list and of the backup are written
    */
   Progress beginRestore(boolean takedownsInPlace) throws IOException, InterruptedException {
+    return bind("&takedowns_in_place=" + takedownsInPlace);
+  }
+
+  /** Says that the backup has routings. It must come before the takedowns are in place. */
+  void announceRoutings() throws IOException, InterruptedException {
+    var _ = bind("&routed=true");
+  }
+
+  private Progress bind(String step) throws IOException, InterruptedException {
     Manifest backup = source.backup();
     ReceiptList list = source.list();
     String listParameter = "&list_as_of=" + (list == null ? 0 : list.asOf().toEpochMilli());
@@ -101,8 +112,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
             + "&parts="
             + backup.shards()
             + listParameter
-            + "&takedowns_in_place="
-            + takedownsInPlace
+            + step
             + "&restored_from="
             + Request.escape(String.join(",", backup.clusters()));
     var finished = new HashSet<Integer>();
@@ -117,7 +127,8 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
         finished,
         nextBundles,
         answer.required("of_whole_cluster").asBoolean(),
-        answer.has("list_as_of") ? listParameter : "");
+        answer.has("list_as_of") ? listParameter : "",
+        answer.path("asks_for_routings").asBoolean());
   }
 
   /**

@@ -19,6 +19,7 @@ import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.PutValidator;
+import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
@@ -76,7 +77,7 @@ public final class RestoreApi {
   public List<Route> routes() {
     return List.of(
         Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::beginOrCheck)
-            .taking("backup parts restored_from list_as_of takedowns_in_place dry_run")
+            .taking("backup parts restored_from list_as_of takedowns_in_place routed dry_run")
             .taking(SameIndex.PARAMETERS),
         Route.of("POST", "/{index}/_restore/check", Access.ADMIN, this::checkTakedowns)
             .taking("backup"),
@@ -243,6 +244,7 @@ public final class RestoreApi {
             begin,
             descentIn(request, index.name()),
             new CollectionAdmin.Terms(SETTLING_NANOS, request.sender()))
+        .thenCompose(restore -> routeIfAsked(request, index).thenApply(_ -> restore))
         .thenApply(
             restore ->
                 Response.json(
@@ -252,6 +254,8 @@ public final class RestoreApi {
                           "of_whole_cluster",
                           index.entry().id() == controllers.state().founding().firstShard());
                       json.writeNumberField("list_as_of", restore.listMillis());
+                      json.writeBooleanField(
+                          "asks_for_routings", mayRoute(index) && !restore.takedownsInPlace());
                       int[] finished = restore.finished().stream().toArray();
                       json.writeFieldName("finished");
                       json.writeArray(finished, 0, finished.length);
@@ -262,6 +266,19 @@ public final class RestoreApi {
                       json.writeEndObject();
                     }))
         .exceptionally(ControlFailures::explain);
+  }
+
+  /** See {@link quillstone.records.backup.RestoreGate}. */
+  private CompletableFuture<?> routeIfAsked(Request request, Index index) {
+    return request.parameters().flag("routed", false) && mayRoute(index)
+        ? new CollectionOrders(controllers, request.sender())
+            .route(index.entry().id(), SETTLING_NANOS)
+        : CompletableFuture.allOf();
+  }
+
+  private boolean mayRoute(Index index) {
+    return !index.entry().routed()
+        && controllers.state().featureVersion() >= FeatureVersion.ROUTED_ORDER;
   }
 
   private CompletableFuture<Response> listUnbound(Request request, Index index) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.Controllers;
+import quillstone.control.state.ClusterState;
 import quillstone.control.state.Restoration;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
@@ -13,6 +14,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.PartialWrites;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.CollectionEntry;
 
 /**
  * Refuses plain writes until the collection's restore has ended. One that found its id absent would
@@ -24,6 +26,9 @@ import quillstone.model.document.WriteTerms;
  * <p>A write with a routing waits for the end too. It would make the collection routed, and would
  * then outrank a backup's copy of a higher version.
  *
+ * <p>A backup with routings makes the collection routed before its takedowns are in place. All puts
+ * and deletes then wait for the end, since a put's id may be that of another routing's document.
+ *
  * <p>A collection is restoring from its creation and never again, so no such write is under way
  * when a restore starts, and a coordinator's old news can only keep the gate shut.
  */
@@ -32,12 +37,12 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
   private static final Outcome REFUSED =
       new Outcome.Refused(
           Outcome.Reason.RESTORING,
-          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one, or with a routing, once that has ended");
+          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one, or with a routing, once that has ended. If the backup has routings, all puts and deletes wait for the end");
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    Restoration known = controllers.state().restorationOf(collection);
-    if (!known.running() || writes.stream().allMatch(write -> admits(known, write))) {
+    ClusterState known = controllers.state();
+    if (!known.restorationOf(collection).running() || writes.stream().allMatch(write -> admits(known, write))) {
       return documents.write(writes, terms);
     }
     // The restore may just have got further, through another coordinator.
@@ -45,7 +50,6 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
     WriteTerms rest = terms.patient() ? terms : terms.withTimeout(halfNanos);
     return controllers
         .read(halfNanos)
-        .thenApply(state -> state.restorationOf(collection))
         .exceptionally(_ -> known)
         .thenCompose(
             state ->
@@ -57,10 +61,14 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
                     completedFuture(REFUSED)));
   }
 
-  private static boolean admits(Restoration state, Write write) {
+  private boolean admits(ClusterState cluster, Write write) {
+    Restoration state = cluster.restorationOf(collection);
+    CollectionEntry entry = cluster.catalog().ownerOf(collection);
     return !state.running()
         || write.restored()
+        || write.action() == Action.TAKEDOWN
         || (!write.isUnversioned()
+            && (entry == null || !entry.routed())
             && !write.needsRoutedOrder()
             && (write.action() != Action.PUT || !state.mayLackTakedowns()));
   }

@@ -99,6 +99,7 @@ public record RestoredTies(Documents documents, LongSupplier nanos) implements F
     return new Write(copy.action(), copy.id(), copy.externalVersion(), copy.body())
         .withFields(copy.fields())
         .withRouting(copy.routing())
+        .forAnyRouting(copy.anyRouting())
         .onCondition(new Condition.NotNewer());
   }
 }
