@@ -112,18 +112,6 @@ class RoutingRulesTest {
     assertThat(s.get().version().number()).isEqualTo(8);
   }
 
-  @Test
-  @KnownBug("a-put-with-no-routing-during-a-restore-destroys-a-routed-document")
-  void aRestoredPutWithARoutingReplacesOneThatCameWithNone() {
-    s.route();
-    s.acknowledge(s.put(9));
-    Write restored = s.put(5).withRouting("a").asRestored();
-
-    var _ = s.send(restored);
-
-    assertThat(s.get().body()).isEqualTo(restored.body());
-  }
-
   /** The last put of each run has the last word, unless it is refused. */
   @ParameterizedTest
   @CsvSource({

@@ -50,7 +50,8 @@ public final class PartialWrites {
     var refusedIds = new HashSet<String>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
-      boolean inOrder = (takedownsPass && write.action() == Action.TAKEDOWN) || !refusedIds.contains(write.id());
+      boolean inOrder =
+          (takedownsPass && write.action() == Action.TAKEDOWN) || !refusedIds.contains(write.id());
       if (inOrder && admits.test(write)) {
         admitted.add(write);
       } else {

@@ -42,7 +42,8 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
     ClusterState known = controllers.state();
-    if (!known.restorationOf(collection).running() || writes.stream().allMatch(write -> admits(known, write))) {
+    if (!known.restorationOf(collection).running()
+        || writes.stream().allMatch(write -> admits(known, write))) {
       return documents.write(writes, terms);
     }
     // The restore may just have got further, through another coordinator.
