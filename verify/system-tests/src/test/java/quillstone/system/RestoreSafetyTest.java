@@ -110,9 +110,10 @@ class RestoreSafetyTest {
   }
 
   private List<Integer> feed(String index) {
-    String put = "PUT /%s/_doc/t%d?version=9&version_type=external";
+    String put = "PUT /" + index + "/_doc/t";
+    String version = "?version=9&version_type=external";
     return IntStream.range(0, 8)
-        .mapToObj(id -> one.send(put.formatted(index, id), "{'title':'other'}").status())
+        .mapToObj(id -> one.send(put + id + version, "{'title':'other'}").status())
         .toList();
   }
 
