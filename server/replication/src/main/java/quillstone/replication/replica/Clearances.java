@@ -70,7 +70,9 @@ record Clearances(ExistenceClaims existence, Promises promises, Clocks clocks) {
     for (int i = 0; i < granted.size(); i++) {
       Request.Claim ballot = request.claims().get(i);
       int place = ballot.place();
-      boolean reading = !writing.get(place) && ballot.renewal() == null && !ballot.routed();
+      // A takedown claims no existence, and yet is no reader: it waits for no creation.
+      boolean reading =
+          !writing.get(place) && ballot.renewal() == null && !ballot.routed() && !ballot.urgent();
       if (granted.get(i)
           && (reading
               ? !existence.admitsReader(ballot.ballot(), heads.get(place))
