@@ -187,7 +187,7 @@ final class LineageSettlement {
   private void noteWhatIsBrought(List<Change> takedowns, CollectionEntry source) {
     for (Standby standby : standbys) {
       long joined = standby.joined().getOrDefault(source.id(), 0L);
-      if (takedowns.stream().anyMatch(each -> each.version().plainStamp().view() < joined)) {
+      if (takedowns.stream().anyMatch(each -> each.version().begunBy() < joined)) {
         requireNonNull(bringingNone.get(standby.view())).remove(source.id());
       }
     }
