@@ -1,5 +1,7 @@
 package quillstone.scatter;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -28,10 +30,14 @@ import quillstone.scatter.serve.ShardJob;
  * shards, and finds the answers as a coordinator does. Owned by its loop.
  */
 public final class SearchRelay implements RequestServer.Worker {
+  /** With less time left, what holds up a job could not reach its coordinator before the cutoff. */
+  private static final long LAST_LOOK_NANOS = MILLISECONDS.toNanos(20);
+
   private final Loop loop;
   private final Dispatcher dispatcher;
   private final BooleanSupplier leaving;
   private final Allowance memory;
+  private final RecentHoldups holdups = new RecentHoldups();
 
   private SearchRelay(Loop loop, Dispatcher dispatcher, BooleanSupplier leaving, Allowance memory) {
     this.leaving = leaving;
@@ -93,8 +99,11 @@ public final class SearchRelay implements RequestServer.Worker {
 
   @Override
   public Outlook outlook() {
-    Outlook seen = dispatcher.outlook();
-    return leaving.getAsBoolean() ? new Outlook(seen.unreached(), false, true) : seen;
+    return new Outlook(
+        dispatcher.outlook().unreached(),
+        false,
+        leaving.getAsBoolean(),
+        holdups.list(loop.nanos()));
   }
 
   /**
@@ -128,7 +137,7 @@ public final class SearchRelay implements RequestServer.Worker {
     }
 
     void start() {
-      holdTime = loop.schedule((job.cutoffNanos() - loop.nanos()) / 3, this::release);
+      holdTime = loop.schedule(leftNanos() / 3, this::stopHolding);
       job.onCancel(this::cancel);
       dispatcher.submit(gather);
     }
@@ -157,6 +166,27 @@ public final class SearchRelay implements RequestServer.Worker {
       holdTime.cancel();
       release();
       job.decline(gather.missing());
+    }
+
+    @Override
+    public boolean wantsHoldup() {
+      return false;
+    }
+
+    private long leftNanos() {
+      return job.cutoffNanos() - loop.nanos();
+    }
+
+    private void stopHolding() {
+      holdTime = loop.schedule(leftNanos() * 2 / 3, this::noteHoldup);
+      release();
+    }
+
+    private void noteHoldup() {
+      holdups.note(gather, loop.nanos());
+      if (leftNanos() > LAST_LOOK_NANOS) {
+        holdTime = loop.schedule(leftNanos() / 2, this::noteHoldup);
+      }
     }
 
     private boolean tryCharge() {

@@ -74,7 +74,7 @@ class BetweenTicksTest {
 
     var _ = cluster.world.await(cluster.start(all(1), 2_500 * MILLIS));
 
-    assertThat(cluster.count("partials", "lacking", "few_nodes")).isEqualTo(1);
+    assertThat(cluster.count("partials", "round", "ranking")).isEqualTo(1);
     assertThat(cluster.count("stage.seconds", "outcome", "partial", "stage", "ranking"))
         .isEqualTo(2);
   }

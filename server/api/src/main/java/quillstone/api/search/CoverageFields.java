@@ -3,6 +3,7 @@ package quillstone.api.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import quillstone.model.search.Coverage;
+import quillstone.model.search.Shortfall;
 
 /** The fields by which a response says what it covers. */
 final class CoverageFields {
@@ -38,6 +39,22 @@ final class CoverageFields {
     if (skipped.count() > 0) {
       json.writeNumberField("skipped_searches", skipped.count());
     }
+    json.writeEndObject();
+    if (coverage.shortfall() != null) {
+      writeWhy(json, coverage.shortfall());
+    }
+  }
+
+  private static void writeWhy(JsonGenerator json, Shortfall why) throws IOException {
+    json.writeObjectFieldStart("shortfall");
+    json.writeStringField("round", why.round());
+    json.writeStringField("cause", why.cause());
+    json.writeObjectFieldStart("nodes");
+    for (Shortfall.Node node : why.nodes()) {
+      json.writeStringField(node.id().name(), node.state());
+    }
+    json.writeEndObject();
+    json.writeNumberField("had_millis", why.hadMillis());
     json.writeEndObject();
   }
 

@@ -1,5 +1,6 @@
 package quillstone.api.search;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,7 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
+import quillstone.model.search.Shortfall;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 
@@ -137,7 +139,8 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
 
   private Answer nothing(Search search) {
     var none = (Finding.Ranked) Finding.empty(new Task.Rank(search, Statistics.NONE, 0));
-    return new Answer.Found(none, new Coverage(shardCount, ShardSet.EMPTY));
+    var why = new Shortfall("none", "coordinator stalled", List.of(), 0);
+    return new Answer.Found(none, new Coverage(shardCount, ShardSet.EMPTY).because(why));
   }
 
   private Result resultOf(

@@ -1,5 +1,6 @@
 package quillstone.model.search;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 
 /**
@@ -9,19 +10,24 @@ import quillstone.model.cluster.ShardSet;
  * @param restoring those that answered, and whose restore has not ended. Once that has begun they
  *     are not covered
  * @param unconfirmedNames whether the search may have been meant for further collections
+ * @param shortfall why shards are missing, where that is known
  */
 public record Coverage(
-    int shardCount, ShardSet covered, ShardSet restoring, boolean unconfirmedNames) {
+    int shardCount, ShardSet covered, ShardSet restoring, boolean unconfirmedNames, @Nullable Shortfall shortfall) {
   public Coverage(int shardCount, ShardSet covered) {
-    this(shardCount, covered, ShardSet.EMPTY, false);
+    this(shardCount, covered, ShardSet.EMPTY, false, null);
+  }
+
+  public Coverage because(Shortfall why) {
+    return new Coverage(shardCount, covered, restoring, unconfirmedNames, why);
   }
 
   public Coverage byUnconfirmedNames() {
-    return new Coverage(shardCount, covered, restoring, true);
+    return new Coverage(shardCount, covered, restoring, true, shortfall);
   }
 
   public Coverage whileRestoring(boolean begun) {
-    return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered, unconfirmedNames);
+    return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered, unconfirmedNames, shortfall);
   }
 
   /** That of an answer which rests on both. */
@@ -30,7 +36,8 @@ public record Coverage(
         shardCount,
         covered.minus(other.missing()),
         restoring.union(other.restoring),
-        unconfirmedNames || other.unconfirmedNames);
+        unconfirmedNames || other.unconfirmedNames,
+ shortfall != null ? shortfall : other.shortfall);
   }
 
   /** With the shards of another collection, numbered after these. */
@@ -39,7 +46,8 @@ public record Coverage(
         shardCount + next.shardCount,
         covered.union(next.covered.shifted(shardCount)),
         restoring.union(next.restoring.shifted(shardCount)),
-        unconfirmedNames || next.unconfirmedNames);
+        unconfirmedNames || next.unconfirmedNames,
+ shortfall != null ? shortfall : next.shortfall);
   }
 
   /** Those that are missing only because their restore has more to write. */

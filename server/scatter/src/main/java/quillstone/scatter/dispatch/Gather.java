@@ -17,6 +17,7 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.EncodedTask;
+import quillstone.scatter.message.Holdup;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.message.ShardRequest.Item;
 
@@ -38,6 +39,11 @@ public final class Gather {
 
     /** Called once, unless the gather is cancelled. */
     void ended();
+
+    /** Whether it may ask for the {@link #holdup} after the end. */
+    default boolean wantsHoldup() {
+      return true;
+    }
   }
 
   /** A replica that declined may have caught up after this long, and is asked once more. */
@@ -73,6 +79,10 @@ public final class Gather {
   private long strandedTick;
   private boolean worthWaiting;
   private boolean stalled;
+  private long startNanos;
+  private @Nullable HoldupFinder finder;
+  private long earlierStallsNanos;
+  private @Nullable Holdup lastHoldup;
 
   /** Null once it is over. A call outlives most of its gathers, and must not keep their results. */
   private @Nullable Listener listener;
@@ -109,6 +119,22 @@ public final class Gather {
         || ShardSet.unionOf(stragglers, each -> each).containsAll(missing());
   }
 
+  /** What holds it up, or did when it ended. Null if it lacks nothing, or was never sent. */
+  public @Nullable Holdup holdup() {
+    return lastHoldup != null || finder == null || missing.leftCount() == 0
+        ? lastHoldup
+        : finder.find(this, earlierStallsNanos);
+  }
+
+  /** Whether its leaves must ask a peer, as the controllers have not answered. */
+  public boolean lacksMarks() {
+    return evidence() instanceof Evidence.ByPeer;
+  }
+
+  public long startNanos() {
+    return startNanos;
+  }
+
   public boolean isOver() {
     return listener == null;
   }
@@ -117,6 +143,7 @@ public final class Gather {
   public void end() {
     Listener last = listener;
     if (last != null) {
+      lastHoldup = pilot || !last.wantsHoldup() ? null : holdup();
       cancel();
       last.ended();
     }
@@ -141,11 +168,19 @@ public final class Gather {
   void start(Loop loop, long number, long firstTick) {
     this.firstTick = firstTick;
     this.number = number;
-    long remainingNanos = remainingNanos(loop.nanos());
+    startNanos = loop.nanos();
+    long remainingNanos = remainingNanos(startNanos);
     if (remainingNanos <= 0 || missing.leftCount() == 0) {
       end();
     } else {
       cutoff = loop.schedule(remainingNanos, this::end);
+    }
+  }
+
+  void watchedBy(HoldupFinder holdups) {
+    if (finder == null) {
+      finder = holdups;
+      earlierStallsNanos = holdups.stalledNanos();
     }
   }
 
@@ -281,6 +316,11 @@ public final class Gather {
   /** Whether some peer has declined any of these shards. */
   boolean wasDeclined(ShardSet shards) {
     return failures.stream().anyMatch(it -> it.declined && it.shards.intersects(shards));
+  }
+
+  boolean wasDeclinedBy(Peer peer, ShardSet shards) {
+    return failures.stream()
+        .anyMatch(it -> it.declined && it.peer.equals(peer) && it.shards.intersects(shards));
   }
 
   /** How long until the peer may be asked for these shards again, after declining any. */

@@ -47,6 +47,7 @@ final class Liveness {
   private long timedProbe;
   private long lastTripNanos;
   private double silences;
+  private long lastSilenceNanos;
 
   boolean is(State orWorse, long nowNanos) {
     return state(nowNanos).compareTo(orWorse) >= 0;
@@ -69,6 +70,12 @@ final class Liveness {
   /** About how often it has lately been silent, and come back. */
   double silences(long nowNanos) {
     return silences * StrictMath.exp(-sinceSilence.nanos(nowNanos) / MEMORY_NANOS);
+  }
+
+  /** How much of the time up to now its present silence and the one before have taken. */
+  long silentNanosWithin(long nanos, long nowNanos) {
+    long presentNanos = is(State.SILENT, nowNanos) ? unanswered.nanos(nowNanos) : 0;
+    return presentNanos + Math.clamp(nanos - sinceSilence.nanos(nowNanos), 0, lastSilenceNanos);
   }
 
   boolean isSuspect() {
@@ -97,6 +104,7 @@ final class Liveness {
     if (is(State.SILENT, nowNanos)) {
       silences = silences(nowNanos) + 1;
       sinceSilence.restart(nowNanos);
+      lastSilenceNanos = unanswered.nanos(nowNanos);
     }
     sinceHeard.restart(nowNanos);
     unanswered.stop();

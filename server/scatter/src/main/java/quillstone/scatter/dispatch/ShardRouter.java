@@ -39,6 +39,7 @@ final class ShardRouter {
   private final Supplier<ShardMap> maps;
   private final ScatterSettings settings;
   private final Map<Address, Peer> byAddress = new LinkedHashMap<>();
+  private final HoldupFinder holdups;
   private long ticks;
   private long passes;
 
@@ -56,6 +57,7 @@ final class ShardRouter {
     this.loop = loop;
     this.maps = maps;
     this.settings = settings;
+    holdups = new HoldupFinder(self, level, loop, this::topology);
   }
 
   /** The topology as of the last tick. */
@@ -72,6 +74,7 @@ final class ShardRouter {
   }
 
   void enqueue(Gather gather, ShardSet shards, Reason reason, boolean byRelays) {
+    gather.watchedBy(holdups);
     if (level == Level.RELAY && reason == Reason.FIRST && !relayed.containsAll(shards)) {
       relayed = relayed.union(shards);
       if (!topology().covers(shards)) {
@@ -147,6 +150,7 @@ final class ShardRouter {
 
   /** Ends a tick's routing. */
   void assign(long nowNanos) {
+    holdups.noteTick(nowNanos);
     topology().shuffle(loop.random());
     topology().cover().choose(loop.random(), nowNanos);
     for (ShardQueue queue : topology().queues()) {

@@ -19,6 +19,7 @@ import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Search;
+import quillstone.model.search.Shortfall;
 import quillstone.model.search.SlowSearches;
 import quillstone.scatter.inquiry.Timeline.Stage;
 
@@ -29,9 +30,7 @@ final class Outcomes {
   /** When one query is slow, thousands are. The log takes one in this time. */
   private static final long LOG_GAP_NANOS = SECONDS.toNanos(1);
 
-  /** More than one shard in so many. */
-  private static final int MANY_SHARDS = 10;
-
+  private final MeterRegistry meters;
   private final Counter complete;
   private final Counter partial;
   private final Counter unanswered;
@@ -44,14 +43,12 @@ final class Outcomes {
   private final Timer latency;
   private final Map<Stage, Counter> completeStages;
   private final Map<Stage, Counter> partialStages;
-  private final Counter lackingFew;
-  private final Counter lackingSome;
-  private final Counter lackingMany;
   private boolean hasLogged;
   private long loggedNanos;
   private long unlogged;
 
   Outcomes(MeterRegistry meters) {
+    this.meters = meters;
     complete = meters.counter("quillstone.search.queries", "outcome", "complete");
     partial = meters.counter("quillstone.search.queries", "outcome", "partial");
     unanswered = meters.counter("quillstone.search.unanswered");
@@ -63,9 +60,6 @@ final class Outcomes {
     repeats = meters.counter("quillstone.search.repeats");
     completeStages = stageCounters("complete", meters);
     partialStages = stageCounters("partial", meters);
-    lackingFew = meters.counter("quillstone.search.partials", "lacking", "slow_shards");
-    lackingSome = meters.counter("quillstone.search.partials", "lacking", "few_nodes");
-    lackingMany = meters.counter("quillstone.search.partials", "lacking", "many_nodes");
     latency =
         Timer.builder("quillstone.search.latency")
             .serviceLevelObjectives(
@@ -87,13 +81,7 @@ final class Outcomes {
   }
 
   void answered(
-      Search search,
-      Answer answer,
-      Supplier<String> laggards,
-      Timeline timeline,
-      boolean lacksOnlyStragglers,
-      long nowNanos) {
-    long tookNanos = timeline.end(nowNanos);
+      Search search, Answer answer, Supplier<String> laggards, Timeline timeline, long tookNanos, long nowNanos) {
     latency.record(tookNanos, NANOSECONDS);
     if (!(answer instanceof Answer.Found(_, Coverage coverage, _, _))) {
       rejected.increment();
@@ -106,8 +94,12 @@ final class Outcomes {
     if (!missing.isEmpty()) {
       missingShards.increment(missing.size());
       unanswered.increment(coverage.anyAnswered() ? 0 : 1);
-      boolean many = MANY_SHARDS * missing.size() > missing.size() + coverage.covered().size();
-      (lacksOnlyStragglers ? lackingFew : many ? lackingMany : lackingSome).increment();
+    }
+    Shortfall why = coverage.shortfall();
+    if (why != null) {
+      meters
+          .counter("quillstone.search.partials", "round", why.round(), "cause", why.cause())
+          .increment();
     }
     if (missing.isEmpty() && tookNanos < SlowSearches.SLOW_NANOS) {
       return;

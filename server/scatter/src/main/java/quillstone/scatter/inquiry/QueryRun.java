@@ -471,10 +471,6 @@ final class QueryRun {
     waiting.cancel();
     rounds.forEach(Round::cancel);
     long nowNanos = context.loop.nanos();
-    boolean lacksOnlyStragglers = !rounds.isEmpty();
-    for (Round round : rounds) {
-      lacksOnlyStragglers &= round.gather().lacksOnlyStragglers();
-    }
     if (best.finding().equals(Finding.Rejected.BUSY)) {
       ticket.noteShed(nowNanos);
     }
@@ -497,8 +493,13 @@ final class QueryRun {
           case Finding.Measured _, Finding.Tallied _ ->
               throw new IllegalStateException("a ranking was not ranked");
         };
-    context.outcomes.answered(
-        search, result, this::laggards, timeline, lacksOnlyStragglers, nowNanos);
+    long tookNanos = timeline.end(nowNanos);
+    if (result instanceof Answer.Found found && found.coverage().partial()) {
+      ShardSet missing = found.coverage().missing().shifted(collection.next(0));
+      var why = Shortfalls.of(rounds, missing, timeline, deadlineNanos());
+      result = found.with(found.coverage().because(why));
+    }
+    context.outcomes.answered(search, result, this::laggards, timeline, tookNanos, nowNanos);
     answer.complete(result);
   }
 

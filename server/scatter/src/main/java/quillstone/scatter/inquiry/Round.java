@@ -96,6 +96,10 @@ final class Round implements Gather.Listener {
     return gather;
   }
 
+  Task task() {
+    return task;
+  }
+
   void onPart(Runnable action) {
     onPart = action;
   }

@@ -37,6 +37,10 @@ final class Timeline {
     sinceNanos = arrivedNanos;
   }
 
+  long arrivedNanos() {
+    return arrivedNanos;
+  }
+
   /** Returns the time of all stages. */
   long end(long nowNanos) {
     enter(stage, nowNanos);
