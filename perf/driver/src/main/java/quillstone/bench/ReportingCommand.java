@@ -44,5 +44,6 @@ abstract class ReportingCommand extends BenchSubcommand {
       ReportText.series(step).forEach(this::print);
     }
     print(ReportText.line(step));
+    ReportText.causes(step).forEach(this::print);
   }
 }

@@ -39,6 +39,11 @@ public final class FaultRun implements AutoCloseable {
   private final List<Future<?>> actions = new ArrayList<>();
   private final List<CompletableFuture<Response>> injections = new ArrayList<>();
 
+  /** The node of each of those. */
+  private final List<String> injected = new ArrayList<>();
+
+  private List<String> excused = List.of();
+
   /** Schedules the faults of a step that starts at this time, and tells the log as each happens. */
   public FaultRun(
       Set<Fault> faults,
@@ -93,16 +98,13 @@ public final class FaultRun implements AutoCloseable {
     thread.close();
     pauser.close();
     if (!injections.isEmpty()) {
-      int unapplied = awaitNearlyAll(injections);
+      excused = awaitNearlyAll(injections).stream().map(injected::get).distinct().toList();
       Request end = Request.write("DELETE", "/_faults", new byte[0]);
       var _ =
           awaitNearlyAll(
               IntStream.range(0, target.members().size())
                   .mapToObj(node -> target.sendTo(node, end))
                   .toList());
-      if (unapplied > 0) {
-        log.accept(unapplied + " nodes did not take their fault");
-      }
     }
     for (Future<?> action : actions) {
       if (action.state() == Future.State.FAILED) {
@@ -111,11 +113,16 @@ public final class FaultRun implements AutoCloseable {
     }
   }
 
+  /** Once it is closed, the nodes that it went on without. */
+  public List<String> excused() {
+    return excused;
+  }
+
   /**
    * Among hundreds of machines one may well be down, which is no easier than any fault. So it goes
-   * on without one call in a hundred, and returns how many have not succeeded.
+   * on without one call in a hundred, and returns the places of those that have not succeeded.
    */
-  static int awaitNearlyAll(List<CompletableFuture<Response>> calls) throws IOException {
+  static List<Integer> awaitNearlyAll(List<CompletableFuture<Response>> calls) throws IOException {
     int spare = calls.size() / 100;
     var ended = new LinkedBlockingQueue<CompletableFuture<Response>>();
     calls.forEach(
@@ -136,7 +143,10 @@ public final class FaultRun implements AutoCloseable {
         throw new InterruptedIOException();
       }
     }
-    return left;
+    return IntStream.range(0, calls.size())
+        .filter(i -> calls.get(i).state() != Future.State.SUCCESS || !calls.get(i).join().ok())
+        .boxed()
+        .toList();
   }
 
   private List<Integer> firstRack() {
@@ -193,7 +203,12 @@ public final class FaultRun implements AutoCloseable {
         atMillis,
         lengthMillis,
         what,
-        () -> nodes.forEach(node -> injections.add(target.sendTo(node, request))));
+        () -> {
+          for (int node : nodes) {
+            injections.add(target.sendTo(node, request));
+            injected.add(target.members().get(node).name());
+          }
+        });
   }
 
   private void begin(long atMillis, long lengthMillis, String what, Runnable action) {

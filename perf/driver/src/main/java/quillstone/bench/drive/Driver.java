@@ -163,8 +163,9 @@ public final class Driver {
     long lengthNanos;
     Usage used;
     Set<Fault> applied = leads ? faults : Set.of();
-    try (var _ =
-        new FaultRun(applied, target, startNanos, step.length(), faultSeed, recorder::fault)) {
+    var faultRun =
+        new FaultRun(applied, target, startNanos, step.length(), faultSeed, recorder::fault);
+    try (faultRun) {
       leadIn(step, leadIn);
       Usage before = usage();
       var whole = new Stretch(step.rate(), startNanos, step.length(), faults, true, step.giveUp());
@@ -175,6 +176,7 @@ public final class Driver {
       leadIn.awaitAtMost(0);
       recorder.awaitAtMost(0);
     }
+    recorder.excused(faultRun.excused());
     lastPoll.join();
     if (applied.contains(Fault.TWO_KILLED)) {
       inspector.note(QuorumProbe.check(target));

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import quillstone.bench.check.Audit;
+import quillstone.bench.report.Causes;
+import quillstone.bench.report.Miss;
 import quillstone.bench.report.Outcome;
 import quillstone.bench.report.Overdue;
 import quillstone.bench.report.Second;
@@ -21,21 +24,26 @@ final class Recorder {
     final Tally writes = new Tally();
     final Map<String, Double> serverCounters = new TreeMap<>();
     final List<String> faults = new ArrayList<>();
+    final Causes causes = new Causes();
     double leastCoverage = 1;
     long clientHedges;
 
-    Second close() {
+    Second close(long unixMillis) {
       return new Second(
           queries,
           writes,
           leastCoverage,
           clientHedges,
           new TreeMap<>(serverCounters),
-          List.copyOf(faults));
+          List.copyOf(faults),
+          unixMillis,
+          causes);
     }
   }
 
   private final long startNanos;
+  private final long startUnixMillis;
+  private final List<String> excusedNodes = new ArrayList<>();
   private final List<OpenSecond> seconds = new ArrayList<>();
   private final Map<QueryClass, Tally> classes = new EnumMap<>(QueryClass.class);
   private final Tally hugeQueries = new Tally();
@@ -51,6 +59,8 @@ final class Recorder {
 
   Recorder(long startNanos) {
     this.startNanos = startNanos;
+    startUnixMillis =
+        System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(startNanos - System.nanoTime());
   }
 
   /** Only the pacer touches what this does, so it never waits for the lock. */
@@ -69,6 +79,18 @@ final class Recorder {
     queryMisses += outcome == Outcome.GOOD ? 0 : 1;
     queriesDone++;
     notifyAll();
+  }
+
+  synchronized void missedQuery(long dueNanos, Miss miss) {
+    secondAt(dueNanos).causes.addQuery(miss);
+  }
+
+  synchronized void missedWrite(long dueNanos, Miss miss) {
+    secondAt(dueNanos).causes.addWrite(miss);
+  }
+
+  synchronized void excused(List<String> nodes) {
+    excusedNodes.addAll(nodes);
   }
 
   synchronized void overdue(Overdue more) {
@@ -137,7 +159,10 @@ final class Recorder {
         overdue,
         used.serverCpuSeconds(),
         used.driverCpuSeconds(),
-        seconds.stream().limit(length).map(OpenSecond::close).toList());
+        IntStream.range(0, length)
+            .mapToObj(i -> seconds.get(i).close(startUnixMillis + 1000L * i))
+            .toList(),
+        List.copyOf(excusedNodes));
   }
 
   private OpenSecond secondAt(long nanos) {

@@ -56,8 +56,13 @@ final class Stalls {
     if (answeredNanos - dueNanos <= Step.DEADLINE_NANOS) {
       return Overdue.NONE;
     }
-    long othersNanos = answeredNanos - sentNanos - between(sentNanos, answeredNanos);
+    long othersNanos = answeredNanos - dueNanos - ownNanos(dueNanos, sentNanos, answeredNanos);
     return othersNanos <= Step.DEADLINE_NANOS ? new Overdue(1, 0) : new Overdue(0, 1);
+  }
+
+  /** How much of a request's latency the driver caused. */
+  long ownNanos(long dueNanos, long sentNanos, long answeredNanos) {
+    return sentNanos - dueNanos + between(sentNanos, answeredNanos);
   }
 
   /** After a stall, an answer may be read before the sleeper has woken. */

@@ -36,7 +36,7 @@ final class Traffic {
 
   /** Hears how a search ended. The answer is null if none came, or it was refused or wrong. */
   private interface Judged {
-    void accept(Outcome outcome, @Nullable SearchAnswer answer, long sentNanos, long latencyNanos);
+    void accept(Diagnosis ending, @Nullable SearchAnswer answer, long sentNanos);
   }
 
   private final Target target;
@@ -62,7 +62,9 @@ final class Traffic {
         query.page(),
         dueNanos,
         recorder,
-        (outcome, answer, sentNanos, latencyNanos) -> {
+        (ending, answer, sentNanos) -> {
+          Outcome outcome = ending.outcome();
+          long latencyNanos = ending.latencyNanos();
           double coverage = outcome == Outcome.PARTIAL ? 0 : 1;
           if (answer != null) {
             coverage = answer.successful() / (double) answer.shards();
@@ -77,6 +79,9 @@ final class Traffic {
           if (!overdue.equals(Overdue.NONE)) {
             recorder.overdue(overdue);
           }
+          if (outcome != Outcome.GOOD) {
+            recorder.missedQuery(dueNanos, ending.ofQuery());
+          }
           recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
         });
   }
@@ -87,7 +92,7 @@ final class Traffic {
         TextQuery.Page.TITLES,
         dueNanos,
         recorder,
-        (outcome, _, _, latencyNanos) -> recorder.hugeQuery(outcome, latencyNanos));
+        (ending, _, _) -> recorder.hugeQuery(ending.outcome(), ending.latencyNanos()));
   }
 
   private void search(
@@ -98,14 +103,21 @@ final class Traffic {
         target
             .search(body)
             .whenComplete(
-                (response, _) -> {
+                (response, failure) -> {
                   long latencyNanos = System.nanoTime() - dueNanos;
                   SearchAnswer answer =
                       response != null && response.ok()
                           ? inspector.inspect(response, page, sentNanos)
                           : null;
+                  Outcome outcome = outcome(response, answer, latencyNanos);
+                  long ownNanos =
+                      outcome == Outcome.GOOD
+                          ? 0
+                          : stalls.ownNanos(dueNanos, sentNanos, dueNanos + latencyNanos);
                   then.accept(
-                      outcome(response, answer, latencyNanos), answer, sentNanos, latencyNanos);
+                      new Diagnosis(outcome, response, failure, latencyNanos, ownNanos),
+                      answer,
+                      sentNanos);
                 });
   }
 
@@ -113,7 +125,8 @@ final class Traffic {
   void write(boolean takedown, long dueNanos, Recorder recorder) {
     Ledger.Entry entry = begin(takedown ? writes.retarget(WriteMix.Kind.TAKEDOWN) : writes.next());
     boolean probed = writesSent++ % WRITES_PER_PROBE == 0;
-    recorder.sent(true, System.nanoTime() - dueNanos);
+    long sentNanos = System.nanoTime();
+    recorder.sent(true, sentNanos - dueNanos);
     var _ =
         send(entry)
             .whenComplete(
@@ -130,6 +143,12 @@ final class Traffic {
                         case REFUSED -> Outcome.REFUSED;
                         case UNKNOWN, IN_FLIGHT -> Outcome.FAILED;
                       };
+                  if (outcome != Outcome.GOOD) {
+                    long ownNanos = stalls.ownNanos(dueNanos, sentNanos, nowNanos);
+                    var ending =
+                        new Diagnosis(outcome, response, failure, nowNanos - dueNanos, ownNanos);
+                    recorder.missedWrite(dueNanos, ending.ofWrite());
+                  }
                   recorder.write(outcome, dueNanos, nowNanos - dueNanos);
                 });
   }

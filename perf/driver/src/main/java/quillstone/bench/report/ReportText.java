@@ -38,6 +38,11 @@ public final class ReportText {
         step.serverCpuSeconds() == 0 ? "" : format(", CPU %.2f ms/q", cpuMillisPerQuery(step)));
   }
 
+  /** Why a step's requests missed, to go under its line. */
+  public static List<String> causes(Step step) {
+    return CauseText.of(step);
+  }
+
   /** Everything but the steps' own lines, ending with the headline. */
   public static List<String> summary(Report report) {
     var lines = new ArrayList<String>();
@@ -60,16 +65,18 @@ public final class ReportText {
     return lines;
   }
 
-  /** One line for each second of a step. */
+  /** One line for each second of a step, and under it the causes of its misses. */
   public static List<String> series(Step step) {
     var lines = new ArrayList<String>();
-    lines.add("second  queries   missed   p50 ms   p99 ms coverage write p99  hedges");
+    lines.add("second    Unix time  queries   missed   p50 ms   p99 ms coverage write p99  hedges");
+    int number = 0;
     for (Second second : step.series()) {
       Tally queries = second.queries();
       lines.add(
           format(
-                  "%6d %8d %8d %8.1f %8.1f %8.3f %9.1f %7d %s",
-                  lines.size() - 1,
+                  "%6d %12.1f %8d %8d %8.1f %8.1f %8.3f %9.1f %7d %s",
+                  number++,
+                  second.unixMillis() / 1e3,
                   queries.count(),
                   queries.misses(),
                   queries.p50Millis(),
@@ -83,6 +90,7 @@ public final class ReportText {
                           second.faults().stream())
                       .collect(Collectors.joining(" ")))
               .stripTrailing());
+      lines.addAll(CauseText.of(second));
     }
     return lines;
   }
@@ -111,12 +119,6 @@ public final class ReportText {
     step.classes().forEach((queryClass, tally) -> lines.add(row(queryClass.label(), tally)));
     lines.add(row("all queries", step.queries()));
     lines.add(row("writes", step.writes()));
-    if (!step.overdue().equals(Overdue.NONE)) {
-      lines.add(
-          format(
-              "after the deadline, partial and refused ones too: %d by a coordinator, %d by the driver's own stalls",
-              step.overdue().byCoordinator(), step.overdue().byDriver()));
-    }
     double lateMillis = step.lateness().p999Millis();
     lines.add(
         format(

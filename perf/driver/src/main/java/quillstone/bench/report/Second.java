@@ -2,6 +2,7 @@ package quillstone.bench.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
  * @param clientHedges reads that the client also sent to another coordinator
  * @param serverCounters how much the servers' counters of searches and hedges rose
  * @param faults what was done to the cluster
+ * @param unixMillis when it began, by the earliest driver's clock
  */
 public record Second(
     Tally queries,
@@ -18,7 +20,14 @@ public record Second(
     double leastCoverage,
     long clientHedges,
     Map<String, Double> serverCounters,
-    List<String> faults) {
+    List<String> faults,
+    long unixMillis,
+    Causes causes) {
+  /** A report of an earlier release gives no causes. */
+  public Second {
+    causes = Objects.requireNonNullElseGet(causes, Causes::new);
+  }
+
   /** How much the servers' counters rose whose names contain the text. */
   double counted(String nameHas) {
     return serverCounters.entrySet().stream()
@@ -34,6 +43,8 @@ public record Second(
         Math.min(leastCoverage, other.leastCoverage),
         clientHedges + other.clientHedges,
         Merging.byKey(serverCounters, other.serverCounters, Double::sum),
-        Stream.concat(faults.stream(), other.faults.stream()).toList());
+        Stream.concat(faults.stream(), other.faults.stream()).toList(),
+        Math.min(unixMillis, other.unixMillis),
+        causes.plus(other.causes));
   }
 }

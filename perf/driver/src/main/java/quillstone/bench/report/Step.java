@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import quillstone.bench.workload.QueryClass;
 
 /**
@@ -14,6 +15,7 @@ import quillstone.bench.workload.QueryClass;
  * @param repeats how many of the queries had been asked before
  * @param lateness how long after it was due each request was handed to the client
  * @param serverCpuSeconds 0 where the servers' processes are not known
+ * @param excusedNodes those that did not take their fault
  */
 public record Step(
     String name,
@@ -27,7 +29,8 @@ public record Step(
     Overdue overdue,
     double serverCpuSeconds,
     double driverCpuSeconds,
-    List<Second> series) {
+    List<Second> series,
+    List<String> excusedNodes) {
   public static final long DEADLINE_NANOS = 250_000_000;
 
   /** One query in this many may miss. */
@@ -36,9 +39,21 @@ public record Step(
   /** And one write in this many, which is to say that p99 is within the deadline. */
   public static final int WRITES_PER_MISS = 100;
 
-  /** A report of an earlier release does not say which answers were overdue. */
+  /** A report of an earlier release does not say which answers were overdue, or nodes excused. */
   public Step {
     overdue = Objects.requireNonNullElse(overdue, Overdue.NONE);
+    excusedNodes = Objects.requireNonNullElse(excusedNodes, List.of());
+  }
+
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public Causes causes() {
+    return series.stream().map(Second::causes).reduce(new Causes(), Causes::plus);
+  }
+
+  /** Of all queries, those that were answered after the deadline through no stall of the driver. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public double lateByCoordinatorsPercent() {
+    return 100.0 * overdue.byCoordinator() / Math.max(1, queries().count());
   }
 
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
@@ -76,6 +91,7 @@ public record Step(
         overdue.plus(other.overdue),
         serverCpuSeconds + other.serverCpuSeconds,
         driverCpuSeconds + other.driverCpuSeconds,
-        Merging.byPlace(series, other.series, Second::plus));
+        Merging.byPlace(series, other.series, Second::plus),
+        Stream.concat(excusedNodes.stream(), other.excusedNodes.stream()).toList());
   }
 }

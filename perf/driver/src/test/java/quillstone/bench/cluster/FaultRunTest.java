@@ -19,7 +19,7 @@ class FaultRunTest {
     calls.addFirst(new CompletableFuture<>());
     calls.addFirst(CompletableFuture.failedFuture(new IOException("down")));
 
-    assertThat(FaultRun.awaitNearlyAll(calls)).isEqualTo(2);
+    assertThat(FaultRun.awaitNearlyAll(calls)).containsExactly(0, 1);
   }
 
   @Test

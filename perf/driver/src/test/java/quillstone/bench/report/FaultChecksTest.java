@@ -49,14 +49,18 @@ class FaultChecksTest {
 
   @Test
   void aStoppedRackDoesNotHoldWithoutTheServersCounters() {
-    var uncounted = new Second(second(1_000, 0).queries(), new Tally(), 1, 0, Map.of(), List.of());
+    var uncounted =
+        new Second(
+            second(1_000, 0).queries(), new Tally(), 1, 0, Map.of(), List.of(), 0, new Causes());
 
     assertThat(held(Row.RACK, nCopies(3, uncounted))).isFalse();
   }
 
   @Test
   void aDriverThatReadsNoCountersLeavesThemToTheFirst() {
-    var uncounted = new Second(second(1_000, 0).queries(), new Tally(), 1, 0, Map.of(), List.of());
+    var uncounted =
+        new Second(
+            second(1_000, 0).queries(), new Tally(), 1, 0, Map.of(), List.of(), 0, new Causes());
     List<Step> steps =
         Stream.of(Row.NONE, Row.SLOW_SHARDS, Row.RACK)
             .map(row -> step(row, nCopies(3, uncounted)))
@@ -93,7 +97,19 @@ class FaultChecksTest {
     var queries = Map.of(QueryClass.AND, Tally.sum(series.stream().map(Second::queries).toList()));
     var none = new Tally();
     return new Step(
-        row.name(), RATE, series.size(), queries, none, none, 0, none, Overdue.NONE, 0, 0, series);
+        row.name(),
+        RATE,
+        series.size(),
+        queries,
+        none,
+        none,
+        0,
+        none,
+        Overdue.NONE,
+        0,
+        0,
+        series,
+        List.of());
   }
 
   private static Second second(int good, int refused) {
@@ -102,6 +118,6 @@ class FaultChecksTest {
       queries.record(i < good ? Outcome.GOOD : Outcome.REFUSED, 10 * MS);
     }
     var counters = Map.of("shard_searches", (double) good + refused);
-    return new Second(queries, new Tally(), 1, 0, counters, List.of());
+    return new Second(queries, new Tally(), 1, 0, counters, List.of(), 0, new Causes());
   }
 }

@@ -26,6 +26,7 @@ class StepTest {
             Overdue.NONE,
             0,
             0,
+            List.of(),
             List.of());
 
     assertThat(step.met()).isEqualTo(met);

@@ -13,7 +13,11 @@ import quillstone.model.cluster.ShardSet;
  * @param shortfall why shards are missing, where that is known
  */
 public record Coverage(
-    int shardCount, ShardSet covered, ShardSet restoring, boolean unconfirmedNames, @Nullable Shortfall shortfall) {
+    int shardCount,
+    ShardSet covered,
+    ShardSet restoring,
+    boolean unconfirmedNames,
+    @Nullable Shortfall shortfall) {
   public Coverage(int shardCount, ShardSet covered) {
     this(shardCount, covered, ShardSet.EMPTY, false, null);
   }
@@ -27,7 +31,8 @@ public record Coverage(
   }
 
   public Coverage whileRestoring(boolean begun) {
-    return new Coverage(shardCount, begun ? ShardSet.EMPTY : covered, covered, unconfirmedNames, shortfall);
+    return new Coverage(
+        shardCount, begun ? ShardSet.EMPTY : covered, covered, unconfirmedNames, shortfall);
   }
 
   /** That of an answer which rests on both. */
@@ -37,7 +42,7 @@ public record Coverage(
         covered.minus(other.missing()),
         restoring.union(other.restoring),
         unconfirmedNames || other.unconfirmedNames,
- shortfall != null ? shortfall : other.shortfall);
+        shortfall != null ? shortfall : other.shortfall);
   }
 
   /** With the shards of another collection, numbered after these. */
@@ -47,7 +52,7 @@ public record Coverage(
         covered.union(next.covered.shifted(shardCount)),
         restoring.union(next.restoring.shifted(shardCount)),
         unconfirmedNames || next.unconfirmedNames,
- shortfall != null ? shortfall : next.shortfall);
+        shortfall != null ? shortfall : next.shortfall);
   }
 
   /** Those that are missing only because their restore has more to write. */

@@ -81,7 +81,12 @@ final class Outcomes {
   }
 
   void answered(
-      Search search, Answer answer, Supplier<String> laggards, Timeline timeline, long tookNanos, long nowNanos) {
+      Search search,
+      Answer answer,
+      Supplier<String> laggards,
+      Timeline timeline,
+      long tookNanos,
+      long nowNanos) {
     latency.record(tookNanos, NANOSECONDS);
     if (!(answer instanceof Answer.Found(_, Coverage coverage, _, _))) {
       rejected.increment();
