@@ -49,6 +49,11 @@ public final class WordAnalyzer {
     return FACTS.get(analyzer).map(facts -> new WordAnalyzer(analyzer, facts)).orElse(null);
   }
 
+  /** Whether it gives terms that {@code unique} drops from the index. */
+  public boolean addsRepeats() {
+    return facts.withRepeats != null;
+  }
+
   /** Whether it goes word by word only in a text all of whose chars are {@link #isLatin}. */
   public boolean needsLatin() {
     return facts.needsLatin;

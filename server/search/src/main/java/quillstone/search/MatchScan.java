@@ -200,7 +200,7 @@ final class MatchScan implements HitScan {
     }
     if (windows == null) {
       boolean startsShort = collector instanceof SortCollector || setting.plan().hasPhrases();
-      windows = new WindowSizer(wantedDocs(views.size()), startsShort);
+      windows = new WindowSizer(wantedDocs(views.size()), startsShort, setting.plan().readsText());
     }
     if (!segment.nextWindow(windows.start(counting ? docsToCount(segment) : Double.MAX_VALUE))) {
       return false;

@@ -11,6 +11,9 @@ import quillstone.index.segment.DocWindow;
 final class WindowSizer {
   private static final int MIN_DOCS = 512;
 
+  /** To read a long filing's text takes as long as to count thousands of postings. */
+  private static final int MIN_DOCS_OF_TEXT = Long.SIZE;
+
   private static final int FIRST_DOCS = 2048;
 
   /** After a first window of this share, a search is still worth splitting. */
@@ -21,6 +24,7 @@ final class WindowSizer {
   private static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
   private static final long LONG_NANOS = 2 * FACTOR * SHORT_NANOS;
 
+  private final int minDocs;
   private int docs;
   private long startNanos;
 
@@ -28,10 +32,13 @@ final class WindowSizer {
    * Sizes the windows of a search of so many documents.
    *
    * @param startsShort whether it sorts or reads positions
+   * @param readsText whether it reads its candidates' stored text
    */
-  WindowSizer(double documents, boolean startsShort) {
+  WindowSizer(double documents, boolean startsShort, boolean readsText) {
     int share = (int) (documents / FIRST_ONE_IN) & -Long.SIZE;
-    docs = startsShort ? FIRST_DOCS : Math.clamp(share, FIRST_DOCS, DocWindow.MAX_DOCS);
+    int first = startsShort ? FIRST_DOCS : Math.clamp(share, FIRST_DOCS, DocWindow.MAX_DOCS);
+    minDocs = readsText ? MIN_DOCS_OF_TEXT : MIN_DOCS;
+    docs = readsText ? minDocs : first;
   }
 
   /** Returns the most documents that the window may have, if about so many are needed. */
@@ -45,7 +52,7 @@ final class WindowSizer {
     if (nanos < SHORT_NANOS) {
       docs = Math.min(DocWindow.MAX_DOCS, docs * FACTOR);
     } else if (nanos > LONG_NANOS) {
-      docs = Math.max(MIN_DOCS, (docs / FACTOR) & -Long.SIZE);
+      docs = Math.max(minDocs, (docs / FACTOR) & -Long.SIZE);
     }
   }
 }

@@ -16,11 +16,25 @@ import quillstone.search.highlight.SnippetCutter.Span;
  * stretch is a whole value.
  */
 final class MatchFinder {
+  /** Hears of the terms that are analyzed, in order, and says which more it needs. */
+  interface Goal {
+    void add(String term, int start, int end, int position);
+
+    /** Whether the rest of the text is of no use. */
+    boolean haveEnough();
+
+    /** Whether this clause need not be looked for any more. */
+    boolean hasEnough(int clause);
+
+    /** Whether no word may be left out up to this position. */
+    boolean awaits(int position);
+  }
+
   private final SearchAccount account;
   private final FieldText text;
   private final int limit;
   private final StretchAnalyzer analyzer;
-  private final Matches matches;
+  private final Goal goal;
   private final @Nullable WordSkimmer skimmer;
 
   /** Empty if every stretch must be analyzed. */
@@ -33,12 +47,12 @@ final class MatchFinder {
   private int irregular;
 
   private MatchFinder(
-      SoughtTerms sought, FieldText text, int limit, int enough, SearchAccount account) {
+      SoughtTerms sought, FieldText text, int limit, Goal goal, SearchAccount account) {
     this.account = account;
     this.text = text;
     this.limit = limit;
-    matches = new Matches(sought, enough, account);
-    analyzer = new StretchAnalyzer(sought, text, limit, matches::add, account);
+    this.goal = goal;
+    analyzer = new StretchAnalyzer(sought, text, limit, goal, account);
     skimmer = sought.skimmerOf(text);
     openings = sought.openings();
     found = new int[openings.size()];
@@ -53,13 +67,19 @@ final class MatchFinder {
    */
   static Matches find(
       SoughtTerms sought, FieldText text, Span part, int enough, SearchAccount account) {
-    var finder = new MatchFinder(sought, text, part.end(), enough, account);
+    var matches = new Matches(sought, enough, account);
+    find(sought, text, part, matches, account);
+    matches.markRules(text);
+    return matches;
+  }
+
+  static void find(
+      SoughtTerms sought, FieldText text, Span part, Goal goal, SearchAccount account) {
+    var finder = new MatchFinder(sought, text, part.end(), goal, account);
     for (int at = finder.skip(part.start()); at < part.end(); ) {
       account.poll(finder.found.length);
       at = finder.skip(finder.analyzer.analyze(at));
     }
-    finder.matches.markRules(text);
-    return finder.matches;
   }
 
   static boolean endsStretch(int each) {
@@ -68,10 +88,10 @@ final class MatchFinder {
 
   /** The start of the next stretch that must be analyzed. */
   private int skip(int from) {
-    if (matches.awaits(analyzer.nextPosition())) {
+    if (goal.awaits(analyzer.nextPosition())) {
       return from;
     }
-    if (matches.haveEnough()) {
+    if (goal.haveEnough()) {
       return limit;
     }
     if (skimmer != null) {
@@ -85,7 +105,7 @@ final class MatchFinder {
     int next = openings.isEmpty() ? from : irregular;
     for (int i = 0; i < found.length; i++) {
       Opening opening = openings.get(i);
-      if (found[i] < next && !matches.hasEnough(opening.clause)) {
+      if (found[i] < next && !goal.hasEnough(opening.clause)) {
         if (found[i] < from) {
           found[i] = opening.find(text, from, limit);
           account.poll((found[i] - from) / Long.BYTES);

@@ -16,7 +16,7 @@ import quillstone.search.highlight.SoughtTerms.Phrase;
  * The words of one text that a query matches. It is given the text's terms in order. Its heap is
  * charged to the search until it is closed.
  */
-final class Matches implements AutoCloseable {
+final class Matches implements MatchFinder.Goal, AutoCloseable {
   /** About the heap of a word, with its places in lists that grow. */
   private static final int WORD_BYTES = 48;
 
@@ -128,12 +128,14 @@ final class Matches implements AutoCloseable {
     return counts[clause];
   }
 
-  boolean hasEnough(int clause) {
+  @Override
+  public boolean hasEnough(int clause) {
     return counts[clause] >= enough;
   }
 
   /** Whether every clause has enough. */
-  boolean haveEnough() {
+  @Override
+  public boolean haveEnough() {
     return fullClauses == counts.length;
   }
 
@@ -143,11 +145,13 @@ final class Matches implements AutoCloseable {
   }
 
   /** Whether a phrase may have begun that reaches this far, so that no word may be left out. */
-  boolean awaits(int position) {
+  @Override
+  public boolean awaits(int position) {
     return position <= lastOpenPosition;
   }
 
-  void add(String term, int start, int end, int position) {
+  @Override
+  public void add(String term, int start, int end, int position) {
     int clause = sought.clauseOf(term);
     List<Phrase> phrases = sought.phrasesWith(term);
     if (phrases.isEmpty()

@@ -75,11 +75,20 @@ final class SoughtTerms {
 
   /** The same, for one who needs no positions: a custom analyzer's words may then be skipped. */
   SoughtTerms skimmingWords() {
+    return skimmingIf(_ -> true);
+  }
+
+  /** The same, unless skimming would find terms that the index does not have. */
+  SoughtTerms skimmingIndexedWords() {
+    return skimmingIf(words -> !words.addsRepeats());
+  }
+
+  private SoughtTerms skimmingIf(Predicate<WordAnalyzer> suits) {
     WordAnalyzer words =
         clauses > 0 && field.analysis() == Mapping.Analysis.CUSTOM
             ? WordAnalyzer.of(Analyzers.of(field))
             : null;
-    skimmer = words == null ? null : WordSkimmer.of(words, beginnings, account);
+    skimmer = words == null || !suits.test(words) ? null : WordSkimmer.of(words, beginnings, account);
     return this;
   }
 

@@ -24,27 +24,22 @@ final class StretchAnalyzer {
   /** The terms of a longer stretch are passed on as they come. */
   private static final int MAX_LISTED_CHARS = 1024;
 
-  /** Hears of each term. */
-  interface Sink {
-    void add(String term, int start, int end, int position);
-  }
-
   private final Mapping.Field field;
   private final boolean takesParts;
   private final @Nullable WordSkimmer skimmer;
   private final FieldText text;
   private final int limit;
-  private final Sink sink;
+  private final MatchFinder.Goal goal;
   private final SearchAccount account;
   private int nextPosition;
 
-  StretchAnalyzer(SoughtTerms sought, FieldText text, int limit, Sink sink, SearchAccount account) {
+  StretchAnalyzer(SoughtTerms sought, FieldText text, int limit, MatchFinder.Goal goal, SearchAccount account) {
     field = sought.field();
     takesParts = sought.takesParts(text);
     skimmer = sought.skimmerOf(text);
     this.text = text;
     this.limit = limit;
-    this.sink = sink;
+    this.goal = goal;
     this.account = account;
   }
 
@@ -57,7 +52,7 @@ final class StretchAnalyzer {
     int end = start;
     if (field.type() == Mapping.Type.KEYWORD) {
       end = Math.min(text.valueEnd(start), limit);
-      sink.add(Analyzers.exactForm(field, text.substring(start, end)), start, end, nextPosition++);
+      goal.add(Analyzers.exactForm(field, text.substring(start, end)), start, end, nextPosition++);
     } else {
       end = takesParts ? end : Math.min(text.valueEnd(start), limit);
       end = stretchEnd(end);
@@ -101,7 +96,7 @@ final class StretchAnalyzer {
 
   private void addWord(WordAnalyzer.Word word, int start) {
     for (WordAnalyzer.Term term : word.terms()) {
-      sink.add(
+      goal.add(
           term.text(), start + term.start(), start + term.end(), nextPosition + term.position());
     }
     nextPosition += word.positions();
@@ -117,7 +112,7 @@ final class StretchAnalyzer {
       return false;
     }
     if (start < end) {
-      sink.add(text.substring(start, end).toLowerCase(Locale.ROOT), start, end, nextPosition++);
+      goal.add(text.substring(start, end).toLowerCase(Locale.ROOT), start, end, nextPosition++);
     }
     return true;
   }
@@ -141,11 +136,14 @@ final class StretchAnalyzer {
       stream.reset();
       while (stream.incrementToken()) {
         nextPosition += step.getPositionIncrement();
-        sink.add(
+        goal.add(
             term.toString(),
             Math.min(start + offsets.startOffset(), end),
             Math.min(start + offsets.endOffset(), end),
             nextPosition - 1);
+        if (goal.haveEnough()) {
+          return;
+        }
       }
       stream.end();
       nextPosition += step.getPositionIncrement();

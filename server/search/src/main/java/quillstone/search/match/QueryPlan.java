@@ -57,6 +57,7 @@ public final class QueryPlan {
 
   private boolean hasPhrases;
   private boolean hasIdsOrSlop;
+  private boolean readsText;
 
   /** False while a deferred clause is bound, in the middle of a pass that would lose candidates. */
   private boolean mayStartAgain;
@@ -97,6 +98,11 @@ public final class QueryPlan {
   /** Whether a document may cost more than a look at its postings. */
   public boolean hasPhrases() {
     return hasPhrases;
+  }
+
+  /** Whether only a document's stored text may tell if that matches. */
+  public boolean readsText() {
+    return readsText;
   }
 
   /** Whether it joins many lists, looks ids up or reads positions that no bound can spare it. */
@@ -233,7 +239,9 @@ public final class QueryPlan {
     hasPhrases = true;
     sets++;
     Bm25.Weight weight = weight(known, query.spans() ? boost * query.idf() : boost);
-    return new RuleClause(query, collection.mapping(), weight, documents, space, turnIsOver);
+    var clause = new RuleClause(query, collection.mapping(), weight, documents, space, turnIsOver);
+    readsText |= clause.finder.shape().hasPassage();
+    return clause;
   }
 
   private Clause bool(Query.Bool bool, float boost) {

@@ -90,8 +90,9 @@ final class RuleMatcher extends Matcher {
     for (int word = 0; word < words.length; word++) {
       words[word].read(index, finder.word(word));
     }
+    boolean firstOnly = precision == Precision.MATCHES || maxScore == 0;
     RuleFinder.Passages passages =
-        precision.isExact() ? clause.passages.of(segment, doc) : (_, _, _) -> true;
-    return finder.find(passages, precision == Precision.MATCHES || maxScore == 0).frequency();
+        precision.isExact() ? clause.passages.of(segment, doc, firstOnly) : (_, _, _) -> true;
+    return finder.find(passages, firstOnly).frequency();
   }
 }

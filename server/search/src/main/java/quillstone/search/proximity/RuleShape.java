@@ -50,6 +50,7 @@ public final class RuleShape {
   private final @Nullable Near flat;
 
   private final Need flatNeed;
+  private final boolean hasPassage;
   private final boolean endsInPassage;
 
   RuleShape(Query.Proximity query) {
@@ -57,10 +58,11 @@ public final class RuleShape {
     words.forEach(word -> numbers.put(word, numbers.size()));
     spans = query.spans();
     need = needOf(query.rule());
+    hasPassage = anyHasPassage(query.rule());
     endsInPassage =
         query.rule() instanceof Chain chain
             && chain.passage() != null
-            && chain.parts().stream().noneMatch(RuleShape::hasPassage);
+            && chain.parts().stream().noneMatch(RuleShape::anyHasPassage);
     flat =
         pairAsNear(unfiltered(query.rule())) instanceof Near near
                 && near.parts().stream().allMatch(RuleShape::isOneWord)
@@ -116,9 +118,13 @@ public final class RuleShape {
     return endsInPassage;
   }
 
-  private static boolean hasPassage(ProximityRule rule) {
+  public boolean hasPassage() {
+    return hasPassage;
+  }
+
+  private static boolean anyHasPassage(ProximityRule rule) {
     return (rule instanceof Chain chain && chain.passage() != null)
-        || ProximityRule.partsOf(rule).stream().anyMatch(RuleShape::hasPassage);
+        || ProximityRule.partsOf(rule).stream().anyMatch(RuleShape::anyHasPassage);
   }
 
   int numberOf(Query word) {
