@@ -23,10 +23,11 @@ final class HitSearch implements SteppedTask {
       Snapshot snapshot,
       ShardSet shards,
       SearchAccount account,
-      CpuBudget budget) {
+      CpuBudget budget,
+      long remainingNanos) {
     this.task = task;
     this.shards = shards;
-    setting = new SearchSetting(context, task, snapshot, account, budget);
+    setting = new SearchSetting(context, task, snapshot, account, budget, remainingNanos);
     scan = HitScan.of(setting, task, shards);
   }
 

@@ -235,7 +235,8 @@ final class JobExecution implements ScheduledWork {
           switch (job.task()) {
             case Task.Rank rank -> {
               context.source().countSearches(1, 0);
-              yield new HitSearch(context, rank, snapshot, shards, account, budget);
+              yield new HitSearch(
+                  context, rank, snapshot, shards, account, budget, job.remainingNanos());
             }
             case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);

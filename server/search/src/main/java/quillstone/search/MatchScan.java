@@ -212,6 +212,10 @@ final class MatchScan implements HitScan {
       countAndCollect(segment);
     }
     windows.end();
+    // A total of 0 would read as no count at all.
+    if (counting && total > 0 && setting.mayCutCount(task.search()) && setting.isHalfTime()) {
+      countLimit = -1;
+    }
     return true;
   }
 

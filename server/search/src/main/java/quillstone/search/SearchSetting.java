@@ -2,6 +2,7 @@ package quillstone.search;
 
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.match.QueryPlan;
@@ -18,6 +19,7 @@ final class SearchSetting {
   boolean mayInterruptBinding;
 
   private final Task.Rank task;
+  private final long halfTimeNanos;
 
   /** A search that the table answers alone needs none. */
   private @Nullable QueryPlan plan;
@@ -27,12 +29,28 @@ final class SearchSetting {
       Task.Rank task,
       Snapshot snapshot,
       SearchAccount account,
-      CpuBudget budget) {
+      CpuBudget budget,
+      long remainingNanos) {
     this.context = context;
     this.task = task;
     this.snapshot = snapshot;
     this.account = account;
     this.budget = budget;
+    halfTimeNanos = System.nanoTime() + remainingNanos / 2;
+  }
+
+  /**
+   * Whether the count may stop at {@linkplain #isHalfTime half time}, as a lower bound. One that
+   * reads text can take far longer than the ranking, and must not cost the answer its hits. But one
+   * with no limit never stops, and nor does the one that a coordinator sends to count again.
+   */
+  boolean mayCutCount(Search search) {
+    return search.sharesCount() && search.countUpTo() < Long.MAX_VALUE && plan().readsText();
+  }
+
+  /** The other half is for the hits' text, and for the way back. */
+  boolean isHalfTime() {
+    return System.nanoTime() - halfTimeNanos >= 0;
   }
 
   QueryPlan plan() {

@@ -124,7 +124,9 @@ public final class SearchWarmUp implements AutoCloseable {
     budget.startTurn(Duration.ofDays(1).toNanos());
     try (var account = new SearchAccount(context.heap(), () -> false)) {
       var ranked =
-          (Finding.Ranked) finish(new HitSearch(chosen, task, snapshot, shards, account, budget));
+          (Finding.Ranked)
+              finish(
+                  new HitSearch(chosen, task, snapshot, shards, account, budget, Long.MAX_VALUE));
       if (!search.facets().isEmpty()) {
         readText(search, ranked, account);
       }

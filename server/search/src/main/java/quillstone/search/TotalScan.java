@@ -33,7 +33,8 @@ final class TotalScan implements HitScan {
 
   /**
    * Whether it wants the best hits by score, and of the other matches only their number. Where
-   * finding the matches is most of the work, one scan does both sooner.
+   * finding the matches is most of the work, one scan does both sooner, unless the count may have
+   * to stop for the sake of the hits.
    */
   static boolean suits(SearchSetting setting, Search search) {
     return search.countUpTo() > 0
@@ -41,7 +42,7 @@ final class TotalScan implements HitScan {
         && search.facets().isEmpty()
         && search.trial(search.limit()).ranksOnly()
         && !ConstantScores.holdFor(search.query(), setting.context.collection().mapping())
-        && !setting.plan().isDearToMatch();
+        && (!setting.plan().isDearToMatch() || setting.mayCutCount(search));
   }
 
   @Override

@@ -177,7 +177,8 @@ class RememberingScanTest {
     var task = new Task.Rank(search, Statistics.NONE, ScoreFloor.NONE);
 
     try (SearchAccount account = SearchAccount.alone()) {
-      var setting = new SearchSetting(context, task, now(), account, new CpuBudget());
+      var setting =
+          new SearchSetting(context, task, now(), account, new CpuBudget(), Long.MAX_VALUE);
       HitScan scan = HitScan.of(setting, task, ALL);
       while (scan.scanSome()) {}
 
@@ -336,7 +337,9 @@ class RememberingScanTest {
       budget.startTurn(Duration.ofDays(1).toNanos());
       HitScan scan =
           RememberingScan.of(
-              new SearchSetting(context, task, moment, account, budget), task, shards);
+              new SearchSetting(context, task, moment, account, budget, Long.MAX_VALUE),
+              task,
+              shards);
       if (scan == null) {
         return null;
       }

@@ -88,7 +88,8 @@ final class SoughtTerms {
         clauses > 0 && field.analysis() == Mapping.Analysis.CUSTOM
             ? WordAnalyzer.of(Analyzers.of(field))
             : null;
-    skimmer = words == null || !suits.test(words) ? null : WordSkimmer.of(words, beginnings, account);
+    skimmer =
+        words == null || !suits.test(words) ? null : WordSkimmer.of(words, beginnings, account);
     return this;
   }
 

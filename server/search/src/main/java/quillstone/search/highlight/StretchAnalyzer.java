@@ -33,7 +33,8 @@ final class StretchAnalyzer {
   private final SearchAccount account;
   private int nextPosition;
 
-  StretchAnalyzer(SoughtTerms sought, FieldText text, int limit, MatchFinder.Goal goal, SearchAccount account) {
+  StretchAnalyzer(
+      SoughtTerms sought, FieldText text, int limit, MatchFinder.Goal goal, SearchAccount account) {
     field = sought.field();
     takesParts = sought.takesParts(text);
     skimmer = sought.skimmerOf(text);
