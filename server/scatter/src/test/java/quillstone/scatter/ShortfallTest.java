@@ -76,6 +76,19 @@ class ShortfallTest {
   }
 
   @Test
+  void aSurveyThatOutwaitedAPauseLeftTheRankingTooLittleTime() {
+    SearchCluster cluster = cluster(false);
+    cluster.replicasOf(0).forEach(node -> cluster.world.machine(node).pauseFor(140 * MILLIS));
+    cluster.searchers.values().forEach(each -> each.setRanking(SECONDS, 0));
+    var search = Search.top(new Query.Term("body", "unseen"), 20, Fetch.NOTHING);
+
+    Shortfall why = shortfallOf(cluster.search(search));
+
+    assertThat(why.round()).isEqualTo("late statistics");
+    assertThat(why.cause()).isEqualTo("3 silent");
+  }
+
+  @Test
   void theCoordinatorItselfIsPaused() {
     SearchCluster cluster = cluster(false);
     cluster.searchers.values().forEach(each -> each.setLatency(Delay.fixed(SECONDS)));

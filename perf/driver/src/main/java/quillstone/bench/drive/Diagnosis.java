@@ -93,10 +93,9 @@ record Diagnosis(
     if (cause.startsWith("coordinator stalled")) {
       return new Miss("coordinator late: stalled during the search", nodes);
     }
-    if (why.path("had_millis").asLong() < SHORT_MILLIS) {
-      return new Miss("coordinator late: partial, with little time left when it began");
-    }
-    return new Miss("partial: " + (round.equals("none") ? "" : round + ": ") + cause, nodes);
+    boolean rushed = why.path("had_millis").asLong() < SHORT_MILLIS;
+    String kind = rushed ? "coordinator late: began with little time, then " : "partial: ";
+    return new Miss(kind + (round.equals("none") ? "" : round + ": ") + cause, nodes);
   }
 
   private static Miss refused(Response response) {

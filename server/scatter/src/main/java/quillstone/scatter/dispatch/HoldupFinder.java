@@ -63,9 +63,14 @@ final class HoldupFinder {
         stalledNanos()
             - earlierStallsNanos
             + Math.max(0, loop.nanos() - tickNanos - LONGEST_TICK_NANOS);
-    if (stallNanos > Math.max(LONGEST_TICK_NANOS, ageNanos / PARTS)) {
-      return new Holdup(gather.missing(), List.of(stalled));
-    }
+    Holdup found = atPeers(gather, ageNanos);
+    return stallNanos > Math.max(LONGEST_TICK_NANOS, ageNanos / PARTS)
+            && (found == null || !found.isDecisive())
+        ? new Holdup(gather.missing(), List.of(stalled))
+        : found;
+  }
+
+  private @Nullable Holdup atPeers(Gather gather, long ageNanos) {
     if (topology.get().hasRelays()) {
       for (Missing cell : divide(gather, true)) {
         Holdup found = behindRelays(gather, cell, ageNanos);
@@ -116,7 +121,8 @@ final class HoldupFinder {
     }
     Attempt attempt = openAttempt(leaf, gather, shards);
     if (attempt == null) {
-      return leaf.is(State.SILENT, awakeNanos) ? "silent" : "unasked";
+      String idle = leaf.outbox.isEmpty() ? "unasked" : "resting";
+      return leaf.is(State.SILENT, awakeNanos) ? "silent" : idle;
     }
     if (attempt.computing) {
       return "computing";
@@ -129,7 +135,9 @@ final class HoldupFinder {
   }
 
   private boolean wasSilent(Peer peer, long ageNanos) {
-    return peer.liveness.silentNanosWithin(ageNanos, awakeNanos) > ageNanos / PARTS;
+    return peer.liveness.silentNanosWithin(ageNanos, awakeNanos) > ageNanos / PARTS
+        || (peer.liveness.isSuspect()
+            && !peer.liveness.wasHeardWithin(ageNanos / PARTS, awakeNanos));
   }
 
   /** The latest that the peer has neither answered nor declined. */

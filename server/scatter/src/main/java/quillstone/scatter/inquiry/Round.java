@@ -16,6 +16,7 @@ import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.message.EncodedTask;
+import quillstone.scatter.message.Holdup;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.message.PartMerger;
 
@@ -40,6 +41,7 @@ final class Round implements Gather.Listener {
   private Runnable onPart = () -> {};
   private Runnable onStall = () -> {};
   private Once<Round> late = new Once<>(_ -> {});
+  private @Nullable Holdup lateHoldup;
   private long heldBytes;
 
   /** The result before the floor last rose, or before an earlier rise if that was spoilt. */
@@ -116,6 +118,7 @@ final class Round implements Gather.Listener {
     late =
         new Once<>(
             round -> {
+              lateHoldup = gather.holdup();
               if (all.shardCount() == pilotedShards) {
                 late = new Once<>(action);
                 late.orAfter(loop, afterNanos / 2, this);
@@ -123,6 +126,11 @@ final class Round implements Gather.Listener {
               action.accept(round);
             });
     late.orAfter(loop, afterNanos, this);
+  }
+
+  /** What held it up when it was found {@linkplain #onLate late}, or null if it never was. */
+  @Nullable Holdup lateHoldup() {
+    return lateHoldup;
   }
 
   /** Stops it, and tells nobody. */

@@ -13,12 +13,10 @@ import quillstone.scatter.message.Holdup;
 
 /**
  * Says why a query's answer is partial. The first round that lacked one of the missing shards is to
- * blame, unless one wait before it had taken half of the query's time.
+ * blame. But if some replica might have answered that round, an earlier round or wait that had
+ * taken half of the query's time is.
  */
 final class Shortfalls {
-  private static final String STATISTICS = "statistics";
-  private static final String RANKING = "ranking";
-
   private Shortfalls() {}
 
   /**
@@ -29,20 +27,25 @@ final class Shortfalls {
     long hadNanos = Math.max(0, deadlineNanos - timeline.arrivedNanos());
     long hadMillis = NANOSECONDS.toMillis(hadNanos);
     boolean ranked = false;
+    Shortfall late = null;
     for (Round round : rounds) {
       Gather gather = round.gather();
+      String name = nameOf(round.task(), ranked);
       if (gather.missing().intersects(missing)) {
-        String name = nameOf(round.task(), ranked);
-        String wait = longWait(name, rounds.getFirst(), timeline, hadNanos / 2);
         Holdup holdup = gather.holdup();
-        if (wait != null || holdup == null) {
-          return new Shortfall(name, wait != null ? wait : "never sent", List.of(), hadMillis);
+        String wait = longWait(rounds.getFirst(), timeline, hadNanos / 2);
+        if (holdup != null && (holdup.isDecisive() || (wait == null && late == null))) {
+          boolean alone = holdup.shards().containsAll(gather.missing());
+          String cause = causeOf(holdup, gather) + (alone ? "" : ", and further copysets");
+          return new Shortfall(name, cause, holdup.nodes(), hadMillis);
         }
-        String cause =
-            holdup.cause()
-                + (holdup.shards().containsAll(gather.missing()) ? "" : ", and further copysets")
-                + (gather.lacksMarks() ? ", without the controllers" : "");
-        return new Shortfall(name, cause, holdup.nodes(), hadMillis);
+        return wait == null && late != null
+            ? late
+            : new Shortfall(name, wait != null ? wait : "never sent", List.of(), hadMillis);
+      }
+      Holdup passed = round.lateHoldup();
+      if (late == null && passed != null) {
+        late = new Shortfall("late " + name, causeOf(passed, gather), passed.nodes(), hadMillis);
       }
       ranked |= round.task() instanceof Task.Rank;
     }
@@ -51,16 +54,19 @@ final class Shortfalls {
         : new Shortfall("none", "results could not be used", List.of(), hadMillis);
   }
 
+  private static String causeOf(Holdup holdup, Gather gather) {
+    return holdup.cause() + (gather.lacksMarks() ? ", without the controllers" : "");
+  }
+
   private static String nameOf(Task task, boolean ranked) {
     return switch (task) {
-      case Task.Rank _ -> ranked ? "second ranking" : RANKING;
+      case Task.Rank _ -> ranked ? "second ranking" : "ranking";
       case Task.Read _ -> "text";
-      default -> STATISTICS;
+      default -> "statistics";
     };
   }
 
-  private static @Nullable String longWait(
-      String round, Round first, Timeline timeline, long longNanos) {
+  private static @Nullable String longWait(Round first, Timeline timeline, long longNanos) {
     long startNanos = timeline.nanos(Stage.START);
     // A survey waits for the marks within its own stage.
     long beforeSurveyNanos =
@@ -72,12 +78,6 @@ final class Shortfalls {
     }
     if (timeline.nanos(Stage.MARKS) + beforeSurveyNanos > longNanos * 3 / 4) {
       return "waited for the controllers"; // That wait is given up at about half of the time.
-    }
-    if (round.equals(STATISTICS)) {
-      return null;
-    }
-    if (timeline.nanos(Stage.SURVEY) > longNanos) {
-      return "waited for statistics";
     }
     return timeline.nanos(Stage.PILOT) > longNanos ? "waited for the pilot" : null;
   }

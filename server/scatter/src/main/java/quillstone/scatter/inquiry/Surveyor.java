@@ -151,6 +151,7 @@ final class Surveyor {
               survey.waiters.forEach(waiter -> resume(waiter, ended, evidence));
             });
     round.onStall(() -> survey.waiters.forEach(waiter -> waiter.query.stall()));
+    round.onLate(loop, survey.remainingNanos / 2, _ -> {}); // It notes what holds it up.
     dispatcher.submit(round.gather());
   }
 
