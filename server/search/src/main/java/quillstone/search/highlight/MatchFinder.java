@@ -26,8 +26,11 @@ final class MatchFinder {
     /** Whether this clause need not be looked for any more. */
     boolean hasEnough(int clause);
 
-    /** Whether no word may be left out up to this position. */
-    boolean awaits(int position);
+    /** Up to this position it needs every term. */
+    long awaitsUpTo();
+
+    /** Up to this one, it needs the true positions of the terms that it seeks. */
+    long countsUpTo();
   }
 
   private final SearchAccount account;
@@ -88,14 +91,16 @@ final class MatchFinder {
 
   /** The start of the next stretch that must be analyzed. */
   private int skip(int from) {
-    if (goal.awaits(analyzer.nextPosition())) {
+    long toCount = goal.countsUpTo() + 1 - analyzer.nextPosition();
+    if (analyzer.nextPosition() <= goal.awaitsUpTo() || (toCount > 0 && skimmer == null)) {
       return from;
     }
     if (goal.haveEnough()) {
       return limit;
     }
     if (skimmer != null) {
-      int next = skimmer.find(text, from, limit);
+      int next = skimmer.find(text, from, limit, toCount);
+      analyzer.pass(skimmer.counted());
       account.poll(Math.max(0, next - from));
       return next;
     }

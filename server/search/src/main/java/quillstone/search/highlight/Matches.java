@@ -66,6 +66,9 @@ final class Matches implements MatchFinder.Goal, AutoCloseable {
   /** Up to here, a word may complete a phrase. */
   private long lastOpenPosition = -1;
 
+  /** Up to here, a rule of proximity can tell how far a word is from those before. */
+  private long lastReachedPosition = -1;
+
   /** A clause that has matched {@code enough} times may be left unmarked from there on. */
   Matches(SoughtTerms sought, int enough, SearchAccount account) {
     this.sought = sought;
@@ -75,7 +78,7 @@ final class Matches implements MatchFinder.Goal, AutoCloseable {
     for (SoughtRule rule : sought.rules()) {
       candidates.add(rule.new Candidates());
       // A rule may count positions from the start of the text.
-      lastOpenPosition = Math.max(lastOpenPosition, rule.reach());
+      lastReachedPosition = Math.max(lastReachedPosition, rule.reach());
     }
     mayOverlap = sought.field().analysis() == Mapping.Analysis.CUSTOM;
   }
@@ -144,10 +147,14 @@ final class Matches implements MatchFinder.Goal, AutoCloseable {
     return fullClauses == 0;
   }
 
-  /** Whether a phrase may have begun that reaches this far, so that no word may be left out. */
   @Override
-  public boolean awaits(int position) {
-    return position <= lastOpenPosition;
+  public long awaitsUpTo() {
+    return lastOpenPosition;
+  }
+
+  @Override
+  public long countsUpTo() {
+    return lastReachedPosition;
   }
 
   @Override
@@ -174,7 +181,7 @@ final class Matches implements MatchFinder.Goal, AutoCloseable {
       int taken = candidates.get(i).offer(term, word);
       if (taken > 0) {
         chargeWords(taken);
-        lastOpenPosition = Math.max(lastOpenPosition, position + candidates.get(i).rule().reach());
+        lastReachedPosition = Math.max(lastReachedPosition, position + candidates.get(i).rule().reach());
       }
     }
     account.poll(phrases.size());

@@ -48,6 +48,11 @@ final class StretchAnalyzer {
     return nextPosition;
   }
 
+  /** Notes positions that were counted without it. */
+  void pass(int positions) {
+    nextPosition += positions;
+  }
+
   /** Returns the start of the next stretch. */
   int analyze(int start) {
     int end = start;

@@ -25,6 +25,9 @@ final class WordSignatures {
   /** No signature has the top bit of its first code alone. */
   static final long UNKNOWN = 1 << (CODE_BITS - 1);
 
+  /** Beside a lone code: the word is known to take just that term's position in any text. */
+  private static final long TAKES_ONE = 1 << (CODE_BITS - 1);
+
   /** It keeps a code from being 0, which ends a signature. */
   private static final int PRESENT = ROWS * Long.SIZE;
 
@@ -69,9 +72,27 @@ final class WordSignatures {
     }
     int at = setOf(hash);
     at += SLOTS[at + 1] == 0 || (SLOTS[at + 3] != 0 && hash >>> 62 == 0) ? 0 : 2;
+    put(at, hash, signature);
+    return signature;
+  }
+
+  static boolean hasOneTerm(long signature) {
+    return signature != 0 && signature >>> CODE_BITS == 0;
+  }
+
+  static boolean takesOnePosition(long signature) {
+    return hasOneTerm(signature) && (signature & TAKES_ONE) != 0;
+  }
+
+  /** For a word with one term. */
+  static void noteOnePosition(long hash, long signature) {
+    int at = setOf(hash);
+    put(at + ((SLOTS[at] ^ SLOTS[at + 1]) == hash ? 0 : 2), hash, signature | TAKES_ONE);
+  }
+
+  private static void put(int at, long hash, long signature) {
     SLOTS[at] = signature;
     SLOTS[at + 1] = signature ^ hash;
-    return signature;
   }
 
   private static int setOf(long hash) {

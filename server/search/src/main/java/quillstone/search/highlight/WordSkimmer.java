@@ -31,6 +31,7 @@ final class WordSkimmer {
   private final long[] sought = new long[ROWS];
 
   private final Map<String, WordAnalyzer.Word> analyzed = new HashMap<>();
+  private int counted;
 
   private WordSkimmer(WordAnalyzer analyzer, SearchAccount account) {
     account.charge((long) ROWS * Long.BYTES);
@@ -60,8 +61,15 @@ final class WordSkimmer {
     return text.isLatin() || !analyzer.needsLatin();
   }
 
-  /** The start of the first such word, or else the limit. */
-  int find(FieldText text, int from, int limit) {
+  /**
+   * The start of the first such word, or else the limit.
+   *
+   * @param toCount it {@linkplain #counted counts} so many positions first, and meanwhile stops too
+   *     wherever only analysis can tell how many a word takes
+   */
+  int find(FieldText text, int from, int limit, long toCount) {
+    counted = 0;
+    int lastCounted = from;
     byte[] bytes = text.bytes();
     long seed = analyzer.seed();
     for (int start = from, end; start < limit; start = end + 1) {
@@ -76,7 +84,7 @@ final class WordSkimmer {
         hash = mixed(hash ^ eight);
       }
       if (end > limit || end - start > MAX_KEPT_CHARS) {
-        return start;
+        return counted < toCount ? uncount(lastCounted) : start;
       }
       for (int i = start; ByteLanes.beyondAscii(all) != 0 && i < end; i++) {
         hash = mixed(hash ^ text.charAt(i));
@@ -89,8 +97,38 @@ final class WordSkimmer {
       if (mayMatch(signature)) {
         return start;
       }
+      if (counted < toCount) {
+        if (text.isBetweenValues(end) || !takesOnePosition(hash, signature, text, start, end)) {
+          return signature == 0 ? uncount(lastCounted) : start;
+        }
+        counted++;
+        lastCounted = start;
+      }
     }
     return limit;
+  }
+
+  /** The positions that the last search has passed over and counted. */
+  int counted() {
+    return counted;
+  }
+
+  /** A word with no terms is analyzed with the one before it. */
+  private int uncount(int lastCounted) {
+    counted = Math.max(0, counted - 1);
+    return lastCounted;
+  }
+
+  private boolean takesOnePosition(long hash, long signature, FieldText text, int start, int end) {
+    if (WordSignatures.takesOnePosition(signature) || !WordSignatures.hasOneTerm(signature)) {
+      return WordSignatures.takesOnePosition(signature);
+    }
+    account.poll(TERM_BYTES);
+    WordAnalyzer.Word word = analyzer.inText(text.substring(start, end));
+    if (word.positions() == 1) {
+      WordSignatures.noteOnePosition(hash, signature);
+    }
+    return word.positions() == 1;
   }
 
   WordAnalyzer.Word analyze(String word) {

@@ -119,7 +119,12 @@ final class WordStarts implements MatchFinder.Goal {
   }
 
   @Override
-  public boolean awaits(int position) {
-    return false;
+  public long awaitsUpTo() {
+    return -1;
+  }
+
+  @Override
+  public long countsUpTo() {
+    return -1;
   }
 }

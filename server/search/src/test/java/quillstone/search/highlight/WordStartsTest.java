@@ -32,11 +32,8 @@ class WordStartsTest {
   static Stream<Mapping.Field> fields() {
     Mapping.Field plain = Mapping.Field.of("body", Mapping.Type.TEXT);
     return Stream.concat(
-        Stream.concat(MatchFinderTest.wordByWord().stream(), OF_WHOLE_TEXTS.stream())
-            .map(parts -> plain.withAnalyzer(MatchFinderTest.custom(parts))),
-        Stream.of(Mapping.Analysis.values())
-            .filter(analysis -> analysis != Mapping.Analysis.CUSTOM)
-            .map(analysis -> new Mapping.Field("body", "body", Mapping.Type.TEXT, analysis)));
+        MatchFinderTest.skimmedFields(),
+        OF_WHOLE_TEXTS.stream().map(parts -> plain.withAnalyzer(MatchFinderTest.custom(parts))));
   }
 
   @ParameterizedTest
