@@ -123,6 +123,12 @@ public sealed interface ProximityRule {
     return rule instanceof Chain || partsOf(rule).stream().anyMatch(ProximityRule::hasChain);
   }
 
+  /** Whether only a document's stored text may tell if it matches. */
+  static boolean hasPassage(ProximityRule rule) {
+    return (rule instanceof Chain chain && chain.passage() != null)
+        || partsOf(rule).stream().anyMatch(ProximityRule::hasPassage);
+  }
+
   /** The queries of its different words, those that it excludes too. */
   static List<Query> wordsOf(ProximityRule rule) {
     var words = new LinkedHashSet<Query>();

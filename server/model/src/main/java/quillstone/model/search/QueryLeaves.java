@@ -1,6 +1,8 @@
 package quillstone.model.search;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Replaces the clauses of a query that have no others within them. A draft is one of those. */
@@ -29,6 +31,19 @@ public final class QueryLeaves {
           new Query.ConstantScore(changed(constant.query(), change));
       default -> change.apply(query);
     };
+  }
+
+  /** Whether any of them passes the test. */
+  public static boolean any(Query query, Predicate<Query> test) {
+    var leaves = new ArrayList<Query>();
+    var _ =
+        changed(
+            query,
+            leaf -> {
+              leaves.add(leaf);
+              return leaf;
+            });
+    return leaves.stream().anyMatch(test);
   }
 
   private static List<Query> changed(List<Query> clauses, UnaryOperator<Query> change) {

@@ -20,8 +20,10 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Finding;
+import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
+import quillstone.model.search.QueryLeaves;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
@@ -429,12 +431,17 @@ final class QueryRun {
   }
 
   private void offer(Part part) {
-    if (fallsShortOfCount(part)) {
+    boolean rejected = part.finding() instanceof Finding.Rejected;
+    if (rejected && fallsShortOfCount(best) && best.shards().equals(shards)) {
+      // Only the second count was refused.
+      finish();
+      return;
+    }
+    boolean countsAgain = fallsShortOfCount(part) && !isOutOfTimeForText();
+    if (countsAgain) {
       countAgain(part.shards());
     }
-    boolean last =
-        part.finding() instanceof Finding.Rejected
-            || (part.shards().equals(shards) && !fallsShortOfCount(part));
+    boolean last = rejected || (part.shards().equals(shards) && !countsAgain);
     int order = USEFULNESS.compare(part, best);
     if (last || order > 0 || (order == 0 && fallsShortOfCount(best))) {
       best = part;
@@ -452,6 +459,18 @@ final class QueryRun {
         && !ranked.totalExact()
         && ranked.total() > 0
         && ranked.total() < search.countUpTo();
+  }
+
+  /**
+   * A count that reads text stops at half time. A second one would be late too, and the leaves
+   * would then refuse searches like it.
+   */
+  private boolean isOutOfTimeForText() {
+    long nowNanos = context.loop.nanos();
+    return deadlineNanos() - nowNanos < 2 * (nowNanos - ticket.arrivedNanos())
+        && QueryLeaves.any(
+            search.query(),
+            leaf -> leaf instanceof Query.Proximity near && ProximityRule.hasPassage(near.rule()));
   }
 
   private void countAgain(ShardSet over) {

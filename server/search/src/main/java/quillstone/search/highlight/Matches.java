@@ -181,7 +181,8 @@ final class Matches implements MatchFinder.Goal, AutoCloseable {
       int taken = candidates.get(i).offer(term, word);
       if (taken > 0) {
         chargeWords(taken);
-        lastReachedPosition = Math.max(lastReachedPosition, position + candidates.get(i).rule().reach());
+        lastReachedPosition =
+            Math.max(lastReachedPosition, position + candidates.get(i).rule().reach());
       }
     }
     account.poll(phrases.size());

@@ -58,11 +58,11 @@ public final class RuleShape {
     words.forEach(word -> numbers.put(word, numbers.size()));
     spans = query.spans();
     need = needOf(query.rule());
-    hasPassage = anyHasPassage(query.rule());
+    hasPassage = ProximityRule.hasPassage(query.rule());
     endsInPassage =
         query.rule() instanceof Chain chain
             && chain.passage() != null
-            && chain.parts().stream().noneMatch(RuleShape::anyHasPassage);
+            && chain.parts().stream().noneMatch(ProximityRule::hasPassage);
     flat =
         pairAsNear(unfiltered(query.rule())) instanceof Near near
                 && near.parts().stream().allMatch(RuleShape::isOneWord)
@@ -120,11 +120,6 @@ public final class RuleShape {
 
   public boolean hasPassage() {
     return hasPassage;
-  }
-
-  private static boolean anyHasPassage(ProximityRule rule) {
-    return (rule instanceof Chain chain && chain.passage() != null)
-        || ProximityRule.partsOf(rule).stream().anyMatch(RuleShape::anyHasPassage);
   }
 
   int numberOf(Query word) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Loop;
@@ -27,6 +28,7 @@ public final class MemorySearcher implements ShardSearcher {
   private long rankingNanos;
   private double computingShare;
   private int allShards;
+  private Predicate<Task> refuses = _ -> false;
 
   /** The shards of a job that finish at the same moment. */
   private record Piece(BitSet shards, List<Change> documents) {}
@@ -51,6 +53,11 @@ public final class MemorySearcher implements ShardSearcher {
   /** Makes it count no further than it must, as a part of a collection of so many shards. */
   public void countLeast(int shardCount) {
     allShards = shardCount;
+  }
+
+  /** Makes it too busy for these tasks. */
+  public void refuse(Predicate<Task> tasks) {
+    refuses = tasks;
   }
 
   @Override
@@ -84,6 +91,8 @@ public final class MemorySearcher implements ShardSearcher {
     ShardSet shards = ShardSet.copyOf(piece.shards());
     if (job.abandoned()) {
       job.decline(shards);
+    } else if (refuses.test(job.task())) {
+      job.answer(shards, Finding.Rejected.BUSY);
     } else {
       job.answer(
           shards, cutCount(job.task(), shards, bruteForce.run(job.task(), piece.documents())));
