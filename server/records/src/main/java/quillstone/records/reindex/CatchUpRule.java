@@ -117,7 +117,7 @@ record CatchUpRule(
 
   private String doubtOf(Comparison both) {
     if (both.wouldDisplace(back)) {
-      return "[%s] has another routing in [%s] than in [%s]: put the latter's document under a new id, and delete this one there with its routing";
+      return "[%s] has another routing in [%s] than in [%s]: put the latter's document under a new id, delete this one there with its routing, and then write it alike in both";
     }
     return both.wouldLendNumber()
         ? "[%s] has a lower external version in [%s] than in [%s]: write it through the alias, with one as high"

@@ -229,11 +229,8 @@ record Comparison(Copy edge, Change original, Change held) {
     if (isSame()) {
       return Need.REWRITE;
     }
-    if (!inService
-        && isChosenByClient()
-        && isNew()
-        && !surelyFollowsTargets()
-        && !deletesAnothers()) {
+    // A deletion record has only its last delete's routing, so that of another excuses nothing.
+    if (!inService && isChosenByClient() && isNew() && !surelyFollowsTargets()) {
       return Need.DECISION;
     }
     boolean mayBeLaterNoop =
@@ -248,12 +245,6 @@ record Comparison(Copy edge, Change original, Change held) {
   /** Whether a client wrote what the target has, or may have confirmed that copy by a noop. */
   private boolean isChosenByClient() {
     return isOwn() || (isSources() && !held.version().isMereCopy());
-  }
-
-  /** Whether the target has only deleted the document of another routing. */
-  private boolean deletesAnothers() {
-    return held.action() == Action.DELETE
-        && !held.version().answersTo(original.version().routing());
   }
 
   /** Only a view that both were moved to can show it, and the latest of those is on record. */

@@ -10,7 +10,6 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.Copy;
-import quillstone.testkit.KnownBug;
 
 /** A copy replaces a document of another routing only if its source has done so. */
 class RoutedCopiesTest {
@@ -29,6 +28,7 @@ class RoutedCopiesTest {
     assertThat(cluster.texts(b)).containsEntry("x", "theirs");
 
     delete(b, "theirs");
+    put(b, "ours");
     swap(a, b);
     assertThat(cluster.texts(b)).containsEntry("x", "ours");
   }
@@ -46,11 +46,22 @@ class RoutedCopiesTest {
   }
 
   @Test
-  @KnownBug("a-swap-undoes-a-later-delete-in-the-copy-once-another-routing-has-deleted-the-id-too")
   void aSwapUndoesNoDeleteInTheCopyThatAnotherRoutingsHasFollowed() {
     cluster.reindex(a, b);
     put(a, "ours");
     delete(b, "ours");
+    delete(b, "theirs");
+
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("written in both");
+  }
+
+  @Test
+  void norOneThatAnotherRoutingsDocumentHasFollowed() {
+    cluster.reindex(a, b);
+    put(a, "ours");
+    delete(b, "ours");
+    put(b, "theirs");
     delete(b, "theirs");
 
     assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
