@@ -147,6 +147,33 @@ class OvertakenJobsTest {
     assertThat(one.ids(index, "{}")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "by-alias, by-alias-now, index_changed_exception",
+    "by-name, by-name, index_changed_exception",
+    "for-good, for-good, index_not_found_exception"
+  })
+  void aJobWhoseIndexIsDeletedIsNotFoundOnlyIfItsNameWentToNoOther(
+      String index, String name, String error) {
+    fill(index, 1, 9);
+    one.ok("PUT /%s/_alias/%1$s-now".formatted(index), "");
+    one.ok("PUT /%s-2".formatted(index), "");
+    one.ok(
+        "POST /_reindex", "{'source':{'index':'%s'},'dest':{'index':'%1$s-2'}}".formatted(index));
+    String task = begin("POST /" + name + "/_update_by_query?scroll_size=2&" + CRAWLING, ALL);
+
+    String add = "{'add':{'index':'%s-2','alias':'%s'}}";
+    two.ok(
+        "POST /_aliases",
+        "{'actions':[{'remove_index':{'index':'%s'}},%s,%s]}"
+            .formatted(
+                index,
+                add.formatted(index, index + "-now"),
+                add.formatted(index, index.equals("by-name") ? index : index + "-now")));
+
+    assertThat(end(task).at("/error/type").asText()).isEqualTo(error);
+  }
+
   @Test
   void aJobThatNamesTheIndicesThemselvesStopsAtTheirSwap() {
     fill("blue", 1, 9);

@@ -52,6 +52,18 @@ public final class IndexBinding {
             .formatted(index, how));
   }
 
+  /** A step that misses an index does not know whether the job's names lead elsewhere now. */
+  static ApiException explain(ApiException failure, List<IndexBinding> bindings) {
+    try {
+      if (failure.status() == 404) {
+        bindings.forEach(IndexBinding::current);
+      }
+      return failure;
+    } catch (ApiException change) {
+      return change;
+    }
+  }
+
   /** One that relies on this too. */
   public IndexBinding requiring(Predicate<CollectionEntry> wanted, String otherwise) {
     return new IndexBinding(
@@ -76,8 +88,29 @@ public final class IndexBinding {
     return check.apply(indices.known());
   }
 
+  /**
+   * Whether it is gone, and the request leads to an index that has one of its names as an alias.
+   */
+  private static boolean hasLostName(
+      CollectionEntry first, IndexNames names, Function<IndexNames, List<Index>> lookup) {
+    CollectionEntry own = names.catalog().ownerOf(first.id());
+    if (own != null && own.isListed() && own.name().equals(first.name())) {
+      return false;
+    }
+    try {
+      return lookup.apply(names).stream()
+          .flatMap(index -> index.entry().aliases().keySet().stream())
+          .anyMatch(alias -> alias.equals(first.name()) || first.aliases().containsKey(alias));
+    } catch (ApiException refusal) {
+      return refusal.status() != 404;
+    }
+  }
+
   private static Index stillNamed(
       Index first, IndexNames names, Function<IndexNames, List<Index>> lookup) {
+    if (hasLostName(first.entry(), names, lookup)) {
+      throw changed(first.name(), "it has been deleted, and the request's names lead to another");
+    }
     CollectionEntry entry = names.latestOf(first.entry()).entry();
     if (entry.shut()) {
       throw changed(entry.name(), "it has been closed");

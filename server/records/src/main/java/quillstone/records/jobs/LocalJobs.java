@@ -157,7 +157,11 @@ public final class LocalJobs {
             .whenComplete((_, _) -> ticks.cancel(false))
             .handle(
                 (_, failure) ->
-                    end(number, job, failure == null ? null : explain(failure), !options.waits()));
+                    end(
+                        number,
+                        job,
+                        failure == null ? null : IndexBinding.explain(explain(failure), bindings),
+                        !options.waits()));
     return options.waits()
         ? ended
         : completedFuture(
