@@ -11,8 +11,6 @@ An edge was not tried: a restore gives every document a new version, so no catch
 
 **Cost.** A move back needs `?catch_up=false` even if nothing was written, which the controllers cannot tell.
 
-**Limit.** A drill in another cluster knows nothing of the real one's names.
+**A drill in another cluster** knows the original's names from its backup. Its own backups count them as rivals, until the copy is given one of them as an alias. A drill that does so cannot be told from a cluster that has taken over, whose backups are current.
 
 **Tests.** `RestoredCopiesTest`, and `RestoredRelativesTest.anIndexThatARestoredCopyHasReplacedGetsItsAliasBackByNoWay`.
-
-**Still open.** `RestoredCopiesTest.soDoesADrillsCopyInAnotherCluster` shows that such a drill's backup names no alias whose writes it may lack, and is expected to fail. No fix was tried.

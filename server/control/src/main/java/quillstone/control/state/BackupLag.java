@@ -1,6 +1,10 @@
 package quillstone.control.state;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import quillstone.model.schema.BackupStanding;
@@ -11,16 +15,18 @@ import quillstone.model.schema.CopyRecord;
 
 /** What a backup records of its collection's standing, for {@link RestoredCopies} to go by. */
 public final class BackupLag {
+  private final String cluster;
   private final CollectionCatalog catalog;
   private final CopyRecord copies;
   private final NameHomes homes;
   private final Originals originals;
 
   public BackupLag(LineageIdentities known) {
+    cluster = known.cluster();
     catalog = known.catalog();
     copies = catalog.copies();
     homes = new NameHomes(catalog);
-    originals = new Originals(known.cluster(), catalog, copies);
+    originals = new Originals(cluster, catalog, copies);
   }
 
   /** Whether another collection may have writes that this one lacks. */
@@ -58,7 +64,30 @@ public final class BackupLag {
         homes.servedBy(other.id()).filter(name -> !homes.shows(name, id)).forEach(rivals::add);
       }
     }
+    catalog
+        .standings()
+        .forEach(
+            (restored, from) -> {
+              if (!from.cluster().equals(cluster) && copies.areKin(restored, id)) {
+                rivals.addAll(namesLeftElsewhere(from, id));
+              }
+            });
     return List.copyOf(rivals);
+  }
+
+  /**
+   * Those that an original in another cluster may have gone on with, as it does after a drill. A
+   * family that was given one of them as an alias has taken the original's place.
+   */
+  private List<String> namesLeftElsewhere(BackupStanding original, int id) {
+    Map<Boolean, List<String>> byPresence =
+        original.names().stream()
+            .collect(
+                partitioningBy(
+                    name -> homes.of(name).stream().anyMatch(home -> copies.areKin(home, id))));
+    boolean hasAlias =
+        requireNonNull(byPresence.get(true)).stream().anyMatch(name -> catalog.named(name) == null);
+    return hasAlias ? List.of() : requireNonNull(byPresence.get(false));
   }
 
   /** The names whose writes it has. */

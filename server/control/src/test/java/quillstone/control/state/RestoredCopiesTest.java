@@ -21,7 +21,6 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Copy;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Mapping;
-import quillstone.testkit.KnownBug;
 
 class RestoredCopiesTest {
   private static final List<Member> NODES = dataNodes(3, 3);
@@ -152,11 +151,37 @@ class RestoredCopiesTest {
   }
 
   @Test
-  @KnownBug("a-backup-of-an-index-that-a-restored-copy-replaced-passes-for-current")
   void soDoesADrillsCopyInAnotherCluster() {
     restore("drill", new BackupStanding(SILENT.cluster(), 4, false, List.of("name"), List.of()));
 
     assertThat(rivalsOf("drill")).containsExactly("name");
+  }
+
+  @Test
+  void butNotOneThatHasTakenTheOriginalsPlaceThere() {
+    var names = List.of("own", "name");
+    restore("own", new BackupStanding(SILENT.cluster(), 4, false, names, List.of()));
+    assertThat(rivalsOf("own")).containsExactly("name");
+
+    rename(false, add("own", "name"));
+    assertThat(rivalsOf("own")).isEmpty();
+    rename(false, new Alias.Remove(entry("own").id(), "name"));
+    assertThat(rivalsOf("own")).isEmpty();
+  }
+
+  @Test
+  void theBackupOfSuchADrillTakesTheRealAliasOnlyOnTheOperatorsWord() {
+    restore("drill", new BackupStanding(SILENT.cluster(), 4, false, List.of("name"), List.of()));
+    var lag = new BackupLag(LineageIdentities.in(ledger));
+    CollectionEntry drill = entry("drill");
+    var backup =
+        new BackupStanding(
+            SILENT.cluster(), drill.id(), lag.lags(drill), lag.namesOf(drill), lag.rivalsOf(drill));
+    ledger = found(FeatureVersion.LATEST);
+    rename(false, add("live", "name"));
+    restore("copy", backup);
+
+    assertThat(move("live", "copy")).contains("may lack writes that [name]", "catch_up=false");
   }
 
   @Test
