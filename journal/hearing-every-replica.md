@@ -13,6 +13,7 @@ A write that got no acknowledgement can be on one replica alone. Six cases had o
 | caller | hears | unless |
 | --- | --- | --- |
 | `JoinCheck` | each side's members | the other side has no document |
+| `RolloverHearings`, and `SpanningAlias` for a delete | an alias's former write index | that has been heard since the rollover |
 | `CatchUp` | the target | the order is enough (below) |
 | `WholeUpdate`, `LateFieldSettlement`, `InheritedFields`, `NewFieldAliases` | the index | |
 

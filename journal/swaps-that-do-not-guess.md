@@ -33,8 +33,9 @@ Two collections' writes are ordered only by a view that both were moved to. With
 
 It is refused while another index of the alias shows the id. Deleting in all of them was rejected: they may be unrelated, a condition holds in one only, and a delete in a copy that awaits its swap would count as a client's write there.
 
+After a rollover it also [waits for every replica of the former write index](bugs/a-put-from-before-a-rollover-shows-after-a-delete-through-the-alias.md), once.
+
 ## Limits
 
 - A put through a rolled-over alias still leaves the earlier index's version, as in OpenSearch.
-- A put that got 500 before a rollover, and is on an absent replica alone, can show after a delete through the alias.
 - A reindex does not look for the takedowns of an alias's other lineages, so it refuses such an alias as its target.

@@ -21,10 +21,14 @@ import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
+import quillstone.records.lineage.FinishedTakedowns;
+import quillstone.records.lineage.LineageDocuments;
 import quillstone.replication.message.Request;
 import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
@@ -119,7 +123,6 @@ class RivalTakedownsTest {
   }
 
   @Test
-  @KnownBug("overlapping-takedowns-get-two-receipts-while-a-lineage-gains-fields")
   void soTheyDoIfTheCoordinatorsThenRestart() {
     storeTwoReceiptsAndChange("old", "new");
     List.of(X, Y).forEach(s::crash);
@@ -129,14 +132,96 @@ class RivalTakedownsTest {
     assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"earlier", "later"})
+  void andIfAThirdIndexJoinsThem(String third) {
+    create("earlier", "old", "new", "later");
+    join("old", "new");
+    storeTwoReceipts();
+
+    join("new", third);
+
+    String receipt = receiptOf(takeDown(Y, "new"));
+    assertThat(List.of(receiptOf(takeDown(X, "old")), held("new"), held(third)))
+        .containsOnly(receipt);
+  }
+
+  @Test
+  @KnownBug("overlapping-takedowns-get-two-receipts-while-a-lineage-gains-fields")
+  void orIfAThirdIsDeleted() {
+    create("old", "new", "third");
+    join("old", "new");
+    join("old", "third");
+    storeTwoReceipts();
+
+    delete("third");
+
+    assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
+  }
+
+  @Test
+  void oneWhoseIndexIsDeletedIsNotAnsweredWithAReceiptThatIsKeptNowhere() {
+    create("old", "new");
+    join("old", "new");
+    storeTwoReceipts();
+    var catalog = service(Y).catalog();
+    var late =
+        new LineageDocuments(
+            catalog.named("new"),
+            s.cluster.node(Y).front().own(),
+            () -> withDeleted(catalog, "new"),
+            new FinishedTakedowns(List::of),
+            () -> 0);
+
+    assertThat(s.world.await(late.write(List.of(s.takedown()), 2 * SECONDS)))
+        .singleElement()
+        .isInstanceOf(Outcome.Unknown.class);
+  }
+
+  private static CollectionCatalog withDeleted(CollectionCatalog catalog, String name) {
+    return catalog.withEntries(
+        catalog.entries().stream()
+            .map(each -> each.name().equals(name) ? each.in(CollectionEntry.Phase.CLOSING) : each)
+            .toList());
+  }
+
+  @Test
+  void theCopyOfAReceiptFromBeforeAJoinOutlastsFurtherJoinsAndItsOriginal() {
+    create("one", "other", "copy", "later");
+    List.of("one", "other").forEach(name -> receiptOf(takeDown(X, name)));
+    join("other", "copy");
+    String copied = receiptOf(takeDown(X, "copy"));
+
+    join("one", "other");
+    join("one", "later");
+    assertThat(receiptOf(takeDown(X, "copy"))).isEqualTo(copied);
+    String latest = receiptOf(takeDown(X, "later"));
+    delete(latest.equals(copied) ? "other" : "one");
+
+    assertThat(receiptOf(takeDown(X, "copy"))).isEqualTo(copied);
+    assertThat(receiptOf(takeDown(X, "later"))).isEqualTo(latest);
+  }
+
+  private void delete(String name) {
+    var deletion =
+        CollectionCommand.Rename.deleting(List.of(service(X).catalog().named(name).id()));
+    var _ = s.world.await(service(X).give(deletion, Requester.INSIDE));
+    s.world.runFor(5 * SECONDS);
+  }
+
+  /** As two takedowns leave them that have yet to spread. */
+  private void storeTwoReceipts() {
+    for (String name : List.of("old", "new")) {
+      var own = s.cluster.node(X).front().own().apply(service(X).catalog().named(name));
+      var _ = s.world.await(own.write(List.of(s.takedown()), 2 * SECONDS));
+    }
+  }
+
   private void storeTwoReceiptsAndChange(String... changed) {
     create("old", "new");
     join("old", "new");
+    storeTwoReceipts();
     var catalog = service(X).catalog();
-    for (String name : List.of("old", "new")) {
-      var own = s.cluster.node(X).front().own().apply(catalog.named(name));
-      var _ = s.world.await(own.write(List.of(s.takedown()), 2 * SECONDS));
-    }
     List<Integer> ids = Stream.of(changed).map(name -> catalog.named(name).id()).toList();
     var change = new CollectionCommand.Shut(ids, false);
     var _ = s.world.await(service(X).give(change, Requester.INSIDE));

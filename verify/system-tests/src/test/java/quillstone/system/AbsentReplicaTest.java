@@ -39,17 +39,26 @@ class AbsentReplicaTest {
         calls.ok("PUT /" + name, "{'mappings':{'dynamic':false}}");
       }
       calls.ok("PUT /late/_doc/1", "{'sealed':true}");
+      for (String alias : List.of("earlier", "meanwhile")) {
+        calls.ok("PUT /%s-1".formatted(alias), "{'aliases':{'%s':{}}}".formatted(alias));
+        calls.ok("PUT /%s-2".formatted(alias), "");
+        calls.ok("PUT /%s-2/_doc/1".formatted(alias), "{}");
+      }
       cluster.awaitGreen("n2");
+      rollOver(calls, "earlier");
       List<Callable<Http.Reply>> waiting =
           List.of(
               () -> swap(calls, "numbered"),
               () -> swap(calls, "partial"),
               () -> calls.send("DELETE /dropped-1", ""),
+              () -> calls.send("DELETE /meanwhile/_doc/1?timeout=16s", ""),
               () -> calls.send("POST /late/_update_by_query", ""));
 
       cluster.pause("n1");
       try {
         calls.ok("PUT /late,empty/_mapping", SEALED);
+        rollOver(calls, "meanwhile");
+        calls.ok("PUT /meanwhile/_doc/2", "{}");
         for (var refusal : threads.invokeAll(waiting)) {
           assertThat(refusal.get().status()).as(refusal.get().text()).isIn(503, JOB_FAILED);
           assertThat(refusal.get().text()).contains("[n1]");
@@ -57,6 +66,7 @@ class AbsentReplicaTest {
         assertThat(searchThroughFilter(calls, "late")).isEqualTo(400);
         assertThat(searchThroughFilter(calls, "empty")).isEqualTo(400);
         assertThat(swap(calls, "plain").status()).isEqualTo(200);
+        calls.ok("DELETE /earlier/_doc/1", "");
       } finally {
         cluster.resume("n1");
       }
@@ -68,6 +78,10 @@ class AbsentReplicaTest {
       assertThat(searchThroughFilter(calls, "late")).isEqualTo(200);
       calls.ok("PUT /dropped-2/_alias/dropped", "");
     }
+  }
+
+  private static void rollOver(JsonCalls calls, String alias) {
+    calls.ok("PUT /%1$s-2/_alias/%1$s".formatted(alias), "{'is_write_index':true}");
   }
 
   private static int searchThroughFilter(JsonCalls calls, String index) {

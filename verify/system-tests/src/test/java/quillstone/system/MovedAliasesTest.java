@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** An alias goes to an index that is no copy: by a rollover, a reload, or a mistake. */
 class MovedAliasesTest {
@@ -263,7 +262,6 @@ class MovedAliasesTest {
   }
 
   @Test
-  @KnownBug("retiring-a-rolled-over-index-drops-its-takedowns-unless-it-got-the-alias-first")
   void theTakedownsOfAFormerWriteIndexOutlastIt() {
     calls.ok("PUT /paired-1", "");
     calls.ok("PUT /paired-2", "");
@@ -274,7 +272,7 @@ class MovedAliasesTest {
     calls.ok("POST /paired-1/_takedown/1", "");
     calls.ok("POST /_aliases", ROLLOVER.formatted("paired"));
 
-    var _ = calls.send("DELETE /paired-1", "");
+    assertThat(calls.send("DELETE /paired-1", "").text()).contains("would leave [paired-1]");
 
     assertThat(calls.send("PUT /paired/_doc/1", "{}").status()).isEqualTo(410);
   }

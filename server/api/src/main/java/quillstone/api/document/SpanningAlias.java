@@ -1,5 +1,6 @@
 package quillstone.api.document;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -10,7 +11,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quillstone.api.index.EveryReplica;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
@@ -23,7 +26,8 @@ import quillstone.model.document.Write;
 /**
  * Checks writes through an alias against its other indices. A write reaches the write index alone,
  * since the others may be unrelated. So a delete is refused if the alias would go on showing the
- * document, and a put or an update if any of them has taken the id down.
+ * document, and a put or an update if any of them has taken the id down. After a rollover, a delete
+ * waits until no replica of the former write index can alone have a put.
  *
  * @param others the alias's other indices, with its filters
  */
@@ -60,7 +64,7 @@ record SpanningAlias(String alias, Index target, List<Index> others, LongSupplie
     }
     var refusals = new ConcurrentHashMap<Integer, WriteResult>();
     int size = Math.max(1, READS_PER_ROUND / others.size());
-    CompletableFuture<Void> rounds = CompletableFuture.allOf();
+    CompletableFuture<Void> rounds = hearFormerWriteIndices(writes, timeouts, refusals);
     for (int from = 0; from < writes.size(); from += size) {
       var deletes = new HashMap<Integer, Intent>();
       var puts = new HashMap<Integer, Intent>();
@@ -72,6 +76,27 @@ record SpanningAlias(String alias, Index target, List<Index> others, LongSupplie
               _ -> checkRound(deletes, puts, timeouts.getAsLong(), refusals), Indices.OFF_LOOP);
     }
     return rounds.thenApply(_ -> refusals);
+  }
+
+  private CompletableFuture<Void> hearFormerWriteIndices(
+      List<Intent> writes, LongSupplier timeouts, Map<Integer, WriteResult> refusals) {
+    int[] deletes =
+        IntStream.range(0, writes.size()).filter(i -> writes.get(i).deletes()).toArray();
+    var hearings = new ArrayList<CompletableFuture<Void>>();
+    for (Index other : deletes.length == 0 ? List.<Index>of() : others) {
+      if (requireNonNull(other.entry().aliases().get(alias)).writtenUntil() != 0) {
+        String risk = "alias [%s] would show after this delete".formatted(alias);
+        hearings.add(
+            EveryReplica.hear(other.entry(), other.documents(), timeouts.getAsLong(), risk));
+      }
+    }
+    return CompletableFuture.allOf(hearings.toArray(CompletableFuture<?>[]::new))
+        .exceptionally(
+            unheard -> {
+              var refusal = new WriteResult.Failed(ApiException.of(unheard));
+              IntStream.of(deletes).forEach(place -> refusals.put(place, refusal));
+              return null;
+            });
   }
 
   /** One member of a lineage has all its takedowns, and the target has those of its own. */

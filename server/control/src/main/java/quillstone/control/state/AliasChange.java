@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
@@ -35,8 +37,10 @@ public final class AliasChange {
   public record Move(String alias, List<Integer> from, List<Integer> to, boolean plain) {}
 
   private final CollectionCatalog before;
+  private final boolean heedsWrites;
   private final Map<Integer, CollectionEntry> after = new TreeMap<>();
   private final Set<String> names = new TreeSet<>();
+  private final Set<String> added = new HashSet<>();
   private final Set<Integer> deleted = new TreeSet<>();
 
   /** By id, the aliases of the collections that the actions have touched, while they are taken. */
@@ -53,7 +57,14 @@ public final class AliasChange {
    * @param revision above that of every alias
    */
   public AliasChange(CollectionCatalog before, List<Alias.Action> actions, long revision) {
+    this(before, actions, revision, FeatureVersion.LATEST);
+  }
+
+  /** As the controllers of a cluster at this feature version apply it. */
+  AliasChange(
+      CollectionCatalog before, List<Alias.Action> actions, long revision, int featureVersion) {
     this.before = before;
+    heedsWrites = featureVersion >= FeatureVersion.LINEAGE_HISTORY;
     before.entries().stream()
         .filter(CollectionEntry::isListed)
         .forEach(entry -> after.put(entry.id(), entry));
@@ -64,11 +75,10 @@ public final class AliasChange {
     deleted.forEach(
         id -> after.put(id, requireNonNull(after.get(id)).with(Map.of()).in(Phase.CLOSING)));
     holdersAfter = byAlias(after.values());
-    names.forEach(this::finish);
+    names.forEach(name -> finish(name, revision));
     keepEdits();
     holdersAfter = byAlias(after.values());
-    boolean adds = actions.stream().anyMatch(Alias.Add.class::isInstance);
-    if (adds
+    if (!added.isEmpty()
         && after.values().stream().mapToInt(entry -> entry.aliases().size()).sum()
             > Alias.MAX_ALIASES) {
       throw new IllegalArgumentException(
@@ -156,6 +166,7 @@ public final class AliasChange {
             add.alias(),
             new Alias(add.filter(), add.writeIndex(), old == null ? revision : old.since(), false));
         names.add(add.alias());
+        added.add(add.alias());
       }
       case Alias.Remove remove -> {
         aliases.remove(remove.alias());
@@ -189,7 +200,7 @@ public final class AliasChange {
     return holders;
   }
 
-  private void finish(String name) {
+  private void finish(String name, long revision) {
     List<CollectionEntry> holders = holders(name);
     CollectionEntry own = namedBefore.get(name);
     if (!holders.isEmpty() && own != null && !deleted.contains(own.id())) {
@@ -200,8 +211,19 @@ public final class AliasChange {
       throw new IllegalArgumentException(
           "alias [%s] has more than one write index".formatted(name));
     }
-    if (hadSpanned(name) || lineagesOf(holders).size() > 1) {
-      holders.forEach(entry -> editable(entry).put(name, aliasOf(entry, name).spanning()));
+    boolean spans = hadSpanned(name) || lineagesOf(holders).size() > 1;
+    Set<Integer> writers = writersSoFar(name);
+    Stream.ofNullable(writerAmong(holders, name)).forEach(writers::add);
+    List<Integer> wrote = NameHomes.writersOf(name, formerHolders(name));
+    List<Integer> write = NameHomes.writersOf(name, holders);
+    for (CollectionEntry entry : holders) {
+      boolean written = heedsWrites && writers.contains(entry.lineage());
+      Alias old = requireNonNull(before.ownerOf(entry.id())).aliases().get(name);
+      long until = 0;
+      if (written && !write.contains(entry.id())) {
+        until = old == null || wrote.contains(entry.id()) ? revision : old.writtenUntil();
+      }
+      editable(entry).put(name, aliasOf(entry, name).withHistory(spans, written, until));
     }
   }
 
@@ -213,18 +235,52 @@ public final class AliasChange {
     }
     List<Integer> soFar = lineagesSoFar(name);
     List<Integer> come = without(to, soFar);
-    // With no newcomer, it may have been added to one that stays, and now leave an older one.
-    ToLongFunction<Integer> since = sinceByLineage(name);
-    long newest = to.stream().mapToLong(since).max().orElse(0);
-    List<Integer> left =
-        come.isEmpty()
-            ? without(from, to).stream()
-                .filter(lineage -> since.applyAsLong(lineage) < newest)
-                .toList()
-            : without(soFar, to);
+    List<Integer> left = come.isEmpty() ? leftWithNoNewcomer(name, from, to) : without(soFar, to);
     return left.isEmpty()
         ? Optional.empty()
         : Optional.of(new Move(name, left, come.isEmpty() ? to : come, false));
+  }
+
+  /** The lineages whose documents a name that stays with some of its own may yet be given. */
+  private List<Integer> leftWithNoNewcomer(String name, List<Integer> from, List<Integer> to) {
+    Integer writer = writerAmong(holders(name), name);
+    if (heedsWrites
+        && added.contains(name)
+        && writer != null
+        && !writer.equals(writerAmong(formerHolders(name), name))) {
+      return without(lineagesSoFar(name), to);
+    }
+    // The takedowns of all its lineages keep puts from its write index.
+    if (heedsWrites && holders(name).stream().anyMatch(entry -> isWriteIndex(entry, name))) {
+      return without(from, to);
+    }
+    // It may have been added to one that stays, and now leave an older one.
+    ToLongFunction<Integer> since = sinceByLineage(name);
+    long newest = to.stream().mapToLong(since).max().orElse(0);
+    Set<Integer> writers = heedsWrites && !to.isEmpty() ? writersSoFar(name) : Set.of();
+    return without(from, to).stream()
+        .filter(lineage -> since.applyAsLong(lineage) < newest || writers.contains(lineage))
+        .toList();
+  }
+
+  /** The lineages that may have taken the name's writes. Any that it no longer has may have. */
+  private Set<Integer> writersSoFar(String name) {
+    List<CollectionEntry> holders = formerHolders(name);
+    var writers = new HashSet<>(without(lineagesSoFar(name), lineagesOf(holders)));
+    writers.addAll(
+        lineagesOf(holders.stream().filter(entry -> aliasOf(entry, name).tookWrites()).toList()));
+    Stream.ofNullable(writerAmong(holders, name)).forEach(writers::add);
+    return writers;
+  }
+
+  /** The lineage that a write to the name goes to, if there is one. */
+  private static @Nullable Integer writerAmong(List<CollectionEntry> holders, String name) {
+    List<Integer> writers = NameHomes.writersOf(name, holders);
+    return holders.stream()
+        .filter(entry -> writers.contains(entry.id()))
+        .map(CollectionEntry::lineage)
+        .findFirst()
+        .orElse(null);
   }
 
   /** The revision at which a lineage got the alias, or the last of all if it has yet to. */

@@ -77,6 +77,7 @@ final class CatalogCheck {
       case Join join -> objectionTo(join.ids());
       case Shut shut -> objectionTo(shut.ids());
       case CollectionCommand.Route route -> objectionTo(List.of(route.id()));
+      case CollectionCommand.Heard heard -> objectionTo(List.of(heard.id()));
       case Settle _ -> null;
       case CollectionCommand.OnOffsite on -> OffsiteDraft.objectionTo(on.command(), before);
       case Template template -> objectionTo(template);
@@ -244,7 +245,8 @@ final class CatalogCheck {
   }
 
   AliasChange changeOf(List<Alias.Action> actions) {
-    return new AliasChange(catalog, actions, before.groups().revision() + 1);
+    return new AliasChange(
+        catalog, actions, before.groups().revision() + 1, before.featureVersion());
   }
 
   private @Nullable String objectionToRemaps(List<Remap> remaps) {

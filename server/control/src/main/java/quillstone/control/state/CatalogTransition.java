@@ -146,6 +146,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
           case RemapAll all -> remap(all.remaps());
           case CollectionCommand.Route(int id) ->
               entry(id).routed() ? ShardSet.EMPTY : renew(List.of(entry(id).asRouted()));
+          case CollectionCommand.Heard(int id, long revision) -> hear(entry(id), revision);
           case Track track -> track(track);
           case Template template -> keep(template);
           case Shut(List<Integer> ids, boolean shut) -> shut(ids, shut);
@@ -208,7 +209,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
             .toList();
     AliasChange change;
     try {
-      change = new AliasChange(catalog(), actions, shards.groups().revision() + 1);
+      change = new AliasChange(catalog(), actions, nextView(), before.featureVersion());
     } catch (IllegalArgumentException _) {
       return; // The creator learns why when it goes on to publish them.
     }
@@ -339,6 +340,13 @@ final class CatalogTransition implements OffsiteDraft.Views {
     Set<Integer> kept = keeps ? gate.uncopied() : Set.of();
     kept.forEach(id -> copies.relate(id, was -> was.asReplaced(true)));
     return rename(rename.actions(), others, kept);
+  }
+
+  /** It begins no view, since a node that has not heard of it only asks the replicas again. */
+  private ShardSet hear(CollectionEntry entry, long revision) {
+    CollectionEntry heard = entry.heardIn(revision);
+    put(heard);
+    return heard.equals(entry) ? ShardSet.EMPTY : entry.shards();
   }
 
   /** Whoever opens a replaced collection wants to keep it. */

@@ -145,6 +145,13 @@ public sealed interface CollectionCommand {
   record Route(int id) implements CollectionCommand {}
 
   /**
+   * Notes that every replica of a collection has been heard under this revision, so that none alone
+   * has a write of an alias that went elsewhere before. It is safe if it is applied late or twice.
+   */
+  @Tag(61)
+  record Heard(int id, long revision) implements CollectionCommand {}
+
+  /**
    * Keeps an index template, or removes it if the JSON is empty. Only coordinators read it.
    *
    * @param seen the digest that the templates must still have, or 0 for any

@@ -70,6 +70,7 @@ public final class CommandVersions {
               ? FeatureVersion.COVERAGE
               : FeatureVersion.OFFSITE;
       case CollectionCommand.Route _ -> FeatureVersion.ROUTED_ORDER;
+      case CollectionCommand.Heard _ -> FeatureVersion.LINEAGE_HISTORY;
       case CollectionCommand.RemapAll _ -> FeatureVersion.JOINT_REMAPS;
     };
   }

@@ -257,6 +257,9 @@ public record Ledger(
     if (objection != null) {
       return rejected(objection);
     }
+    if (featureVersion() >= FeatureVersion.LINEAGE_HISTORY) {
+      after = after.with(Memberships.carry(catalog(), after.catalog()));
+    }
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
     after = after.with(after.catalog().withRemains(UnpurgedShards.carry(this, after)));
     after = after.with(LineageIdentities.in(after).reviving(catalog(), change));

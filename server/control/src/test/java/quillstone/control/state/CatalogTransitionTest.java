@@ -256,6 +256,79 @@ class CatalogTransitionTest {
   }
 
   @Test
+  void anAliasWithAWriteIndexMovesWheneverItLeavesAnother() {
+    int reader = open("reader");
+    apply(rename(new Alias.Add(0, "feed", "", true)));
+    apply(rename(add(reader, "feed")));
+
+    assertThat(moves(new Alias.RemoveIndex(reader))).containsExactly(leaving(reader, 0));
+  }
+
+  @Test
+  void soDoesOneThatLeavesALineageWhichHasTakenItsWrites() {
+    int next = open("next");
+    int copy = open("copy");
+    apply(rename(add(next, "feed"), new Alias.Add(0, "feed", "", true)));
+    apply(rename(add(0, "feed")));
+    assertThat(moves(new Alias.RemoveIndex(0))).containsExactly(leaving(0, next));
+    assertThat(moves(new Alias.RemoveIndex(next))).isEmpty();
+
+    apply(new CollectionCommand.Join(List.of(0, copy)));
+    settle(0, true);
+    apply(rename(new Alias.Remove(0, "feed"), add(copy, "feed")));
+
+    assertThat(moves(new Alias.RemoveIndex(copy))).containsExactly(leaving(0, next));
+  }
+
+  @Test
+  void evenIfItWasRemovedAndMadeAgain() {
+    int next = open("next");
+    apply(rename(add(0, "feed")));
+    apply(rename(new Alias.Remove(0, "feed")));
+    apply(rename(add(0, "feed"), add(next, "feed")));
+    assertThat(moves(new Alias.RemoveIndex(0))).containsExactly(leaving(0, next));
+
+    apply(rename(new Alias.Remove(0, "feed"), new Alias.Remove(next, "feed")));
+
+    assertThat(moves(add(next, "feed"))).containsExactly(leaving(0, next));
+    assertThat(moves(add(0, "feed"), add(next, "feed"))).isEmpty();
+  }
+
+  @Test
+  void anAliasThatNeverTookWritesShrinksFreely() {
+    int second = open("second");
+    int third = open("third");
+    apply(rename(add(0, "all"), add(second, "all"), add(third, "all")));
+
+    assertThat(moves(new Alias.RemoveIndex(0))).isEmpty();
+    apply(rename(new Alias.Remove(0, "all")));
+    assertThat(moves(new Alias.RemoveIndex(second))).isEmpty();
+  }
+
+  @Test
+  void aFormerWriteIndexAwaitsAHearingInAViewSinceItsRollover() {
+    int next = open("next");
+    apply(rename(add(0, "feed")));
+    long early = named("archive").revision();
+    assertThat(named("archive").awaitsHearing()).isFalse();
+    apply(rename(new Alias.Add(next, "feed", "", true)));
+    long rolled = named("archive").revision();
+    apply(new CollectionCommand.Heard(0, early));
+    apply(rename(new Alias.Add(0, "feed", "", false)));
+    assertThat(named("archive").awaitsHearing()).isTrue();
+    assertThat(named("next").awaitsHearing()).isFalse();
+
+    apply(new CollectionCommand.Heard(0, rolled));
+    apply(rename(add(0, "feed")));
+
+    assertThat(named("archive").awaitsHearing()).isFalse();
+  }
+
+  private static AliasChange.Move leaving(int from, int to) {
+    return new AliasChange.Move("feed", List.of(from), List.of(to), false);
+  }
+
+  @Test
   void aLineageThatEndsWithNoTakedownIsNotLeftBehind() {
     int dockets = open("dockets");
     apply(rename(add(0, "all"), add(dockets, "all")));

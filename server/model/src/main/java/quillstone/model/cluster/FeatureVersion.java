@@ -101,6 +101,15 @@ public final class FeatureVersion {
   /** From here on an accepted loss records what it has made up for, and late nodes are checked. */
   public static final int ANCESTRY = 9;
 
+  /**
+   * From here on the catalog says which lineages have taken an alias's writes, and since when the
+   * members of each have been together.
+   */
+  public static final int LINEAGE_HISTORY = 9;
+
+  /** From here on a slice has the same ids whatever the number of shards. */
+  public static final int SLICES_BY_IDS = 9;
+
   private FeatureVersion() {}
 
   /**

@@ -1,6 +1,7 @@
 package quillstone.model.schema;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -11,8 +12,17 @@ import quillstone.model.wire.Tag;
  * @param since the revision at which this collection got the name
  * @param hasSpanned whether the name has stood for several lineages at once, and so for none of
  *     them
+ * @param tookWrites whether writes to the name may have gone to this collection's lineage
+ * @param writtenUntil a view in which they no longer went to this collection, while a replica that
+ *     has not been heard since may alone have one. Otherwise 0
  */
-public record Alias(String filter, @Nullable Boolean writeIndex, long since, boolean hasSpanned) {
+public record Alias(
+    String filter,
+    @Nullable Boolean writeIndex,
+    long since,
+    boolean hasSpanned,
+    @Added(1) boolean tookWrites,
+    @Added(2) long writtenUntil) {
   /** Of all collections together. */
   public static final int MAX_ALIASES = 5000;
 
@@ -35,7 +45,16 @@ public record Alias(String filter, @Nullable Boolean writeIndex, long since, boo
   @Tag(3)
   public record RemoveIndex(int collection) implements Action {}
 
-  public Alias spanning() {
-    return new Alias(filter, writeIndex, since, true);
+  public Alias(String filter, @Nullable Boolean writeIndex, long since, boolean hasSpanned) {
+    this(filter, writeIndex, since, hasSpanned, false, 0);
+  }
+
+  public Alias withHistory(boolean spanned, boolean written, long until) {
+    return new Alias(filter, writeIndex, since, spanned, written, until);
+  }
+
+  /** Once every replica of its collection has been heard in this view. */
+  public Alias heardIn(long view) {
+    return writtenUntil > view ? this : withHistory(hasSpanned, tookWrites, 0);
   }
 }

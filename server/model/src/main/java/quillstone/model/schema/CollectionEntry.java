@@ -19,6 +19,7 @@ import quillstone.model.wire.Tag;
  * @param shut whether {@code _close} keeps out all requests on its documents but takedowns
  * @param routed whether a write has named a routing. From then on its versions are {@linkplain
  *     quillstone.model.document.Version#isByBallot by ballot}
+ * @param joined 0 while nothing is on record. Use {@link #memberSince}
  */
 public record CollectionEntry(
     CollectionSpec spec,
@@ -29,7 +30,8 @@ public record CollectionEntry(
     Map<String, Alias> aliases,
     @Added(1) @Nullable CopyOrigin origin,
     @Added(2) boolean shut,
-    @Added(9) boolean routed) {
+    @Added(9) boolean routed,
+    @Added(10) long joined) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -47,7 +49,7 @@ public record CollectionEntry(
 
   public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
     return new CollectionEntry(
-        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false);
+        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false, 0);
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -89,9 +91,36 @@ public record CollectionEntry(
     return !isClosing() && !isKeeper();
   }
 
+  /**
+   * A view since which it has shared its lineage with every member whose own is no later, and the
+   * lineage has lost no member.
+   */
+  public long memberSince() {
+    return joined == 0 ? revision : joined;
+  }
+
+  /**
+   * Whether an alias's writes have left it, and {@linkplain Alias#writtenUntil may be stranded}.
+   */
+  public boolean awaitsHearing() {
+    return aliases.values().stream().anyMatch(alias -> alias.writtenUntil() != 0);
+  }
+
+  /** Once every replica has been heard in this view. */
+  public CollectionEntry heardIn(long view) {
+    var heard = new TreeMap<>(aliases);
+    heard.replaceAll((_, alias) -> alias.heardIn(view));
+    return with(heard);
+  }
+
+  public CollectionEntry asMemberSince(long view) {
+    return new CollectionEntry(
+        spec, phase, lineage, revision, createdMillis, aliases, origin, shut, routed, view);
+  }
+
   public CollectionEntry in(Phase next) {
     return new CollectionEntry(
-        spec, next, lineage, revision, createdMillis, aliases, origin, shut, routed);
+        spec, next, lineage, revision, createdMillis, aliases, origin, shut, routed, joined);
   }
 
   public CollectionEntry with(Mapping mapping) {
@@ -100,22 +129,22 @@ public record CollectionEntry(
 
   public CollectionEntry with(CollectionSpec other) {
     return new CollectionEntry(
-        other, phase, lineage, revision, createdMillis, aliases, origin, shut, routed);
+        other, phase, lineage, revision, createdMillis, aliases, origin, shut, routed, joined);
   }
 
   public CollectionEntry withShut(boolean now) {
     return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, origin, now, routed);
+        spec, phase, lineage, revision, createdMillis, aliases, origin, now, routed, joined);
   }
 
   public CollectionEntry asRouted() {
     return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, origin, shut, true);
+        spec, phase, lineage, revision, createdMillis, aliases, origin, shut, true, joined);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
     return new CollectionEntry(
-        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut, routed);
+        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut, routed, joined);
   }
 
   public CollectionEntry with(Map<String, Alias> others) {
@@ -128,11 +157,12 @@ public record CollectionEntry(
         Collections.unmodifiableMap(new TreeMap<>(others)),
         origin,
         shut,
-        routed);
+        routed,
+        joined);
   }
 
   public CollectionEntry with(CopyOrigin other) {
     return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, other, shut, routed);
+        spec, phase, lineage, revision, createdMillis, aliases, other, shut, routed, joined);
   }
 }

@@ -91,6 +91,7 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
       Executor offLoop) {}
 
   private static final long FENCE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LEVEL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Loop loop;
@@ -573,8 +574,15 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
     }
 
     private CompletableFuture<Boolean> publishAll(ShardSet changed) {
-      return publish(
-          catalog().entries().stream().map(CollectionEntry::id).filter(changed::contains).toList());
+      List<Integer> ids =
+          catalog().entries().stream().map(CollectionEntry::id).filter(changed::contains).toList();
+      return publish(ids).thenCompose(done -> awaitHearings(ids).thenApply(_ -> done));
+    }
+
+    /** Briefly, so that a replica which is lost just after a rollover holds up no delete. */
+    private CompletableFuture<Boolean> awaitHearings(List<Integer> ids) {
+      long nanos = Math.min(HEARING_NANOS, deadlineNanos - loop.nanos());
+      return await(ids, CollectionEntry::awaitsHearing, nanos);
     }
 
     CompletableFuture<Boolean> publish(List<Integer> ids) {
@@ -635,10 +643,15 @@ public final class CollectionService implements CollectionAccess, CollectionAdmi
 
     /** Waits until each of the collections is gone, or no longer pending. */
     CompletableFuture<Boolean> await(List<Integer> ids, Predicate<CollectionEntry> pending) {
+      return await(ids, pending, deadlineNanos - loop.nanos());
+    }
+
+    private CompletableFuture<Boolean> await(
+        List<Integer> ids, Predicate<CollectionEntry> pending, long nanos) {
       return steward.settle(
           ids,
           catalog -> ids.stream().map(catalog::ownerOf).filter(Objects::nonNull).noneMatch(pending),
-          deadlineNanos - loop.nanos(),
+          nanos,
           false);
     }
 

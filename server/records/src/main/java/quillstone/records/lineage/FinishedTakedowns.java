@@ -42,16 +42,10 @@ public final class FinishedTakedowns {
 
   private final Map<Integer, Known> byShard = new ConcurrentHashMap<>();
   private final Supplier<List<Group>> groups;
-  private final MemberChanges memberChanges = new MemberChanges();
   private int count;
 
-  FinishedTakedowns(Supplier<List<Group>> groups) {
+  public FinishedTakedowns(Supplier<List<Group>> groups) {
     this.groups = groups;
-  }
-
-  /** Tells which takedowns may have been finished among other members than the present ones. */
-  MemberChanges memberChanges() {
-    return memberChanges;
   }
 
   /** Whether the whole lineage is known to have a member's takedown. Any thread may call it. */

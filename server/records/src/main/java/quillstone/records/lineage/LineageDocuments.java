@@ -18,6 +18,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.model.document.Change;
@@ -49,6 +50,8 @@ public record LineageDocuments(
     FinishedTakedowns finished,
     LongSupplier nanos)
     implements ForwardingDocuments {
+  private static final String DELETED = "the index was deleted meanwhile";
+
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
     return spreading(documents().write(writes, terms), place -> writes.get(place).id(), terms);
@@ -131,7 +134,7 @@ public record LineageDocuments(
       CollectionCatalog catalog = catalogs.get();
       List<CollectionEntry> heirs = heirs(catalog);
       if (heirs.isEmpty()) {
-        return giveUp(places(_ -> true), Reason.INDEX_CHANGED, "the index was deleted meanwhile");
+        return giveUp(places(_ -> true), Reason.INDEX_CHANGED, DELETED);
       }
       List<CollectionEntry> others =
           heirs.stream().filter(heir -> !reached.contains(heir.id())).toList();
@@ -139,7 +142,7 @@ public record LineageDocuments(
       Map<CollectionEntry, List<Write>> replacements =
           others.isEmpty() ? replacements(places, heirs) : Map.of();
       if (places.isEmpty() || (others.isEmpty() && replacements.isEmpty())) {
-        return completedFuture(outcomes);
+        return giveUp(places(place -> isKeptByNone(place, heirs)), Reason.INDEX_CHANGED, DELETED);
       }
       long leftNanos = terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
       if (others.isEmpty()) {
@@ -161,13 +164,26 @@ public record LineageDocuments(
         Map<Integer, Change> theirs = held.get(ids.apply(place));
         if (theirs != null && seen.add(ids.apply(place))) {
           theirs.put(collection.id(), requireNonNull(takedownAt(place)));
-          RivalReceipts.replacements(heirs, theirs, finished.memberChanges())
+          RivalReceipts.replacements(heirs, theirs)
               .forEach(
                   (member, write) ->
                       writes.computeIfAbsent(member, _ -> new ArrayList<>()).add(write));
         }
       }
       return writes;
+    }
+
+    /** Whether a write's receipt goes with its collection, since every heir has another. */
+    private boolean isKeptByNone(int place, List<CollectionEntry> heirs) {
+      if (!(outcomes.get(place) instanceof Outcome.Written own)
+          || heirs.stream().anyMatch(heir -> heir.id() == collection.id())) {
+        return false;
+      }
+      Receipt receipt = Receipt.parse(own.receipt()).withErased(null);
+      Map<Integer, Change> theirs = held.getOrDefault(ids.apply(place), Map.of());
+      return heirs.stream()
+          .flatMap(heir -> Stream.ofNullable(theirs.get(heir.id())))
+          .noneMatch(kept -> Receipt.parse(kept.body()).withErased(null).equals(receipt));
     }
 
     private CompletableFuture<Void> replace(

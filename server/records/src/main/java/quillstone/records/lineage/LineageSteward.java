@@ -82,6 +82,7 @@ final class LineageSteward {
   private final Means means;
   private final TakedownFinisher finisher;
   private final StandbyWatch standbys;
+  private final RolloverHearings hearings;
   private final List<Waiter> waiters = new ArrayList<>();
   private final Map<Integer, LineageSettlement> running = new TreeMap<>();
 
@@ -99,6 +100,7 @@ final class LineageSteward {
     this.means = means;
     this.finisher = new TakedownFinisher(loop, means);
     this.standbys = new StandbyWatch(loop, means, finisher::unconfirmed);
+    this.hearings = new RolloverHearings(loop, means);
   }
 
   static LineageSteward start(Loop loop, NodeId self, Means means) {
@@ -137,6 +139,7 @@ final class LineageSteward {
   private void review() {
     finisher.review();
     standbys.review();
+    hearings.review();
     CollectionCatalog catalog = means.catalog();
     for (Waiter waiter : waiters) {
       if (waiter.done.test(catalog)) {

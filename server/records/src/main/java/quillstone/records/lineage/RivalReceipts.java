@@ -1,5 +1,7 @@
 package quillstone.records.lineage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,6 +9,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
@@ -16,10 +20,12 @@ import quillstone.model.schema.CollectionEntry;
 /**
  * Settles between the receipts that different members of a lineage have stored for one id.
  *
- * <p>A receipt from before the members last changed may have been acknowledged apart, and is left
- * alone, as are its copies. So is one that says erased. Any other gives way to the earliest of
- * those, or if there is none, to the earliest of all. It was not acknowledged, since an answer
- * waits until nothing is left to replace.
+ * <p>The <em>term</em> of an open receipt is the view of the last change of members before it
+ * began. Its rivals are those of the same term, in the members of that time. One of an earlier
+ * term, or one that says erased, may have been acknowledged apart, and is left alone, as are its
+ * copies. A rival gives way to the earliest of those, or if there is none, to the earliest rival.
+ * It was not acknowledged, since an answer waits until nothing is left to replace. A later join
+ * changes none of this, so coordinators that have and have not heard of it decide alike.
  */
 final class RivalReceipts {
   private static final Comparator<Change> EARLIEST_FIRST =
@@ -34,23 +40,40 @@ final class RivalReceipts {
    * @param held the id's takedown in each member, by the member's id
    */
   static Map<CollectionEntry, Write> replacements(
-      List<CollectionEntry> members, Map<Integer, Change> held, MemberChanges changes) {
-    List<Integer> ids = MemberChanges.idsOf(members);
+      List<CollectionEntry> members, Map<Integer, Change> held) {
+    if (!members.stream().allMatch(member -> held.containsKey(member.id()))
+        || areAlike(List.copyOf(held.values()))) {
+      return Map.of();
+    }
+    var terms = new TreeSet<>(members.stream().map(CollectionEntry::memberSince).toList());
+    for (long term : terms) {
+      Map<CollectionEntry, Write> writes = ofTerm(term, terms.higher(term), members, held);
+      if (!writes.isEmpty()) {
+        return writes; // A later term may have copies of the receipts that these replace.
+      }
+    }
+    return Map.of();
+  }
+
+  /** The next term is null for the present one. */
+  private static Map<CollectionEntry, Write> ofTerm(
+      long term, @Nullable Long next, List<CollectionEntry> members, Map<Integer, Change> held) {
     var recent = new LinkedHashMap<CollectionEntry, Change>();
     var older = new ArrayList<Change>();
     for (CollectionEntry member : members) {
-      Change own = held.get(member.id());
-      if (own == null) {
-        return Map.of();
+      if (member.memberSince() > term) {
+        continue;
       }
-      if (Receipt.isOpen(own.version()) && own.version().begunBy() >= changes.since(member, ids)) {
-        recent.put(member, own);
-      } else {
+      Change own = requireNonNull(held.get(member.id()));
+      boolean open = Receipt.isOpen(own.version());
+      if (!open && next != null) {
+        return Map.of(); // It may have been of a later term.
+      }
+      if (!open || own.version().begunBy() < term) {
         older.add(own);
+      } else if (next == null || own.version().begunBy() < next) {
+        recent.put(member, own);
       }
-    }
-    if (recent.isEmpty() || areAlike(List.copyOf(held.values()))) {
-      return Map.of();
     }
     List<Receipt> standing =
         (older.isEmpty()

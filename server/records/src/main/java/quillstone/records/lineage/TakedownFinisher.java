@@ -53,7 +53,6 @@ final class TakedownFinisher {
 
   /** Hears of each new state. It is idle while no lineage has several members or a standby. */
   void review() {
-    finished.memberChanges().note(means.catalog());
     if (!watching && !sharedShards().isEmpty()) {
       watching = true;
       pause(0);
