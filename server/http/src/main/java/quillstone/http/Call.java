@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.search.Margin;
 
 /**
  * One run of a handler, from a whole request to rendered bytes, on the right threads. While the
@@ -117,7 +118,7 @@ final class Call {
       return; // The handler will say what is wrong with the parameters.
     }
     setTimer(
-        fromNanos + Math.max(nanos - Margin.nanos(nanos), LEAST_PARSING_NANOS),
+        fromNanos + Math.max(nanos - Margin.USUAL.nanos(nanos), LEAST_PARSING_NANOS),
         this::refuseIfUnparsed);
   }
 

@@ -10,9 +10,9 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
-import quillstone.http.Margin;
 import quillstone.http.Request;
 import quillstone.model.schema.Analyzers;
+import quillstone.model.search.Margin;
 
 /**
  * Decides where one request's searches are parsed. A socket's thread takes only what is quick,
@@ -120,7 +120,7 @@ final class ParsingTurns {
   private long leftNanos(Duration timeout) {
     long nanos = timeout.toNanos();
     long spentNanos = request.clock().nanos() - request.arrivalNanos();
-    return Math.max(nanos - Margin.nanos(nanos), LEAST_NANOS) - spentNanos;
+    return Math.max(nanos - Margin.USUAL.nanos(nanos), LEAST_NANOS) - spentNanos;
   }
 
   private static ApiException tooLate() {

@@ -6,7 +6,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.http.ApiException;
-import quillstone.http.Margin;
 import quillstone.http.Request;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
@@ -14,6 +13,7 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Gate;
+import quillstone.model.search.Margin;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.model.search.Shortfall;
@@ -29,9 +29,6 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   /** A lighter query needs no room, since the number of queries has a limit too. */
   static final long LIGHT_BYTES = 8 << 10;
 
-  /** While searches are refused the processors are full, and the usual margin is too thin. */
-  private static final int TENTHS_KEPT_IN_OVERLOAD = 3;
-
   /** A search with less time than this is answered as partial, however long it has waited. */
   private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -40,7 +37,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     long timeoutNanos = policy.timeout().toNanos();
     long waitedNanos = request.clock().nanos() - request.arrivalNanos();
     boolean expired =
-        waitedNanos > Math.max(timeoutNanos - Margin.nanos(timeoutNanos), HARMLESS_NANOS);
+        waitedNanos > Math.max(timeoutNanos - Margin.USUAL.nanos(timeoutNanos), HARMLESS_NANOS);
     return !request.namesTimeout() && (expired || !gate.admitsSearch(waitedNanos, timeoutNanos));
   }
 
@@ -57,11 +54,9 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     Search search = parsed.search();
     SearchPolicy policy = parsed.policy();
     long timeoutNanos = policy.timeout().toNanos();
-    long marginNanos = Margin.nanos(timeoutNanos);
-    long graceNanos = marginNanos / 2;
-    long keptNanos =
-        searches.gate().isRefusing() ? timeoutNanos / 10 * TENTHS_KEPT_IN_OVERLOAD : marginNanos;
-    long cutoffNanos = request.arrivalNanos() + timeoutNanos - keptNanos;
+    long marginNanos = searches.gate().margin().nanos(timeoutNanos);
+    long graceNanos = Math.min(marginNanos, Margin.USUAL.nanos(timeoutNanos)) / 2;
+    long cutoffNanos = request.arrivalNanos() + timeoutNanos - marginNanos;
     var answer = new CompletableFuture<Answer>();
     var _ =
         start(parsed, cutoffNanos, others)

@@ -34,6 +34,11 @@ public interface Gate {
   /** Whether so many searches are being refused, and for so long, that the processors are full. */
   boolean isRefusing();
 
+  /** What a search that begins now keeps from the shards. */
+  default Margin margin() {
+    return Margin.USUAL;
+  }
+
   /** Whether a search that has just run out of time did so for want of capacity. */
   default boolean isOverloaded() {
     return isRefusing();

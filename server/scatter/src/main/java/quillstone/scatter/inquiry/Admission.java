@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Gate;
+import quillstone.model.search.Margin;
 
 /**
  * Refuses whole searches for want of capacity. They wait in order for the {@link QueryWindow},
@@ -20,8 +21,10 @@ import quillstone.model.search.Gate;
  * <p>Any thread may ask it. Searches start and end on the coordinator's loop.
  */
 final class Admission implements Gate {
-  /** Sockets are read in rounds of up to 20 ms, which are no queue. */
-  private static final long LEAST_IN_SOCKET_NANOS = MILLISECONDS.toNanos(30);
+  /** Sockets are read in rounds of up to this long, which are no queue and no stall. */
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final long LEAST_IN_SOCKET_NANOS = ROUND_NANOS * 3 / 2;
 
   /** That is enough to keep the window full. */
   private static final long LEAST_HERE_NANOS = MILLISECONDS.toNanos(8);
@@ -87,6 +90,7 @@ final class Admission implements Gate {
 
   private final Loop loop;
   private final LongSupplier queueNanos;
+  private final LateRisk risk;
   private final Outcomes outcomes;
 
   /** Of several threads some one is mostly reading what a stall has left, though none is full. */
@@ -110,7 +114,8 @@ final class Admission implements Gate {
   /**
    * @param queueNanos how long work waits at the busiest copyset. Any thread may call it
    */
-  Admission(Loop loop, LongSupplier queueNanos, Outcomes outcomes) {
+  Admission(Loop loop, LongSupplier queueNanos, LateRisk risk, Outcomes outcomes) {
+    this.risk = risk;
     this.loop = loop;
     this.queueNanos = queueNanos;
     this.outcomes = outcomes;
@@ -123,6 +128,7 @@ final class Admission implements Gate {
 
   @Override
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
+    risk.noteStall(waitedNanos - ROUND_NANOS);
     if (inSockets.get().isExceeded(waitedNanos, timeoutNanos, loop.nanos())) {
       noteRefusal(/* unread= */ true);
     } else if (mayWait(timeoutNanos)) {
@@ -145,6 +151,14 @@ final class Admission implements Gate {
   @Override
   public synchronized boolean isRefusing() {
     return refusals.showOverload(loop.nanos());
+  }
+
+  @Override
+  public Margin margin() {
+    if (risk.isBearable()) {
+      return Margin.LEAN;
+    }
+    return isRefusing() ? Margin.WIDE : Margin.USUAL;
   }
 
   @Override

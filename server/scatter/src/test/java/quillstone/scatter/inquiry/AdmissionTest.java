@@ -19,7 +19,8 @@ class AdmissionTest {
   private final Loop loop = world.machine("coordinator").start().loop();
   private long queueNanos;
   private final Admission admission =
-      new Admission(loop, () -> queueNanos, new Outcomes(new SimpleMeterRegistry()));
+      new Admission(
+          loop, () -> queueNanos, new LateRisk(loop), new Outcomes(new SimpleMeterRegistry()));
 
   /** How long each query waited to start. */
   private final List<Long> waits = new ArrayList<>();

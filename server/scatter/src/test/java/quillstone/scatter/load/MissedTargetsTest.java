@@ -26,7 +26,6 @@ class MissedTargetsTest {
   }
 
   @Test
-  @KnownBug("pauses-cost-searches-near-the-peak")
   void nearItsCapacityItRidesOutTwoPausedNodesOfACopyset() {
     assertMeetsTheTarget(Yardstick.run(33_000, PeakFault.EPISODES, 1, SEED));
   }
