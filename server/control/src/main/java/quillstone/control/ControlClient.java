@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.Controllers.MarksRead;
 import quillstone.control.Controllers.Receipt;
@@ -85,6 +86,7 @@ public final class ControlClient implements Controllers {
   private volatile Supplier<? extends @Nullable Vitals> vitals = () -> null;
   private volatile Consumer<Member> strangers = _ -> {};
   private volatile List<NodeId> unreached = List.of();
+  private volatile Supplier<List<NodeId>> unheardVoters = List::of;
   private volatile LogPosition logEnd = LogPosition.START;
   private volatile long folder;
   private volatile long heapBytes;
@@ -241,6 +243,11 @@ public final class ControlClient implements Controllers {
   @Override
   public void reportUnreached(List<NodeId> replicas) {
     unreached = replicas;
+  }
+
+  /** It is asked on this client's loop before each heartbeat, if the node runs a controller. */
+  public void reportUnheardVotersFrom(Supplier<List<NodeId>> source) {
+    unheardVoters = source;
   }
 
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
@@ -445,7 +452,7 @@ public final class ControlClient implements Controllers {
         link.configured(),
         problems(),
         fitness.get(),
-        unreached,
+        Stream.concat(unreached.stream(), unheardVoters.get().stream()).distinct().toList(),
         heapBytes,
         kept == null ? null : kept.stamp(),
         sampleVitals());

@@ -144,6 +144,14 @@ public final class Controller {
     }
   }
 
+  /**
+   * The other voters that it does not hear, on the loop. Two followers exchange nothing else, so
+   * only this shows whether they could elect one another.
+   */
+  public List<NodeId> unheardVoters() {
+    return group.unheard();
+  }
+
   private boolean isSpare() {
     return !latestKnown.isEmpty() && latestKnown.stream().noneMatch(it -> it.id().equals(self));
   }

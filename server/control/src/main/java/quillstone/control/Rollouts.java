@@ -66,7 +66,7 @@ public record Rollouts(ControlClient client, Requester requester) {
           }
           return new Decision(
               with(new Hold(Hold.Kind.LEAVE, node.name(), untilMillis, own.process()), status),
-              new StopRule(own.member(), status.nodes(), status.holds())
+              new StopRule(own, status.nodes(), status.holds())
                   .objectionAmong(client.state().groups(), client.controllerSet()));
         });
   }

@@ -1,5 +1,7 @@
 package quillstone.control;
 
+import static java.util.function.Predicate.not;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,14 +25,16 @@ import quillstone.model.cluster.Role;
  * already count as stopped. It is advice, since any other may still crash.
  */
 final class StopRule {
+  private final NodeStatus own;
   private final Member asker;
   private final Map<NodeId, NodeStatus> staying = new TreeMap<>();
   private final Map<NodeId, Fitness> fitness = new TreeMap<>();
   private final List<NodeStatus> onLeave = new ArrayList<>();
   private final List<NodeStatus> all;
 
-  StopRule(Member asker, List<NodeStatus> nodes, List<Hold> holds) {
-    this.asker = asker;
+  StopRule(NodeStatus own, List<NodeStatus> nodes, List<Hold> holds) {
+    this.own = own;
+    asker = own.member();
     all = nodes;
     for (NodeStatus node : nodes) {
       Member member = node.member();
@@ -51,7 +55,7 @@ final class StopRule {
     return ofRacks(groups, controllers)
         .or(() -> ofControllers(controllers))
         .or(() -> ofShards(groups))
-        .or(this::ofCoordinators);
+        .or(() -> ofCoordinators(groups));
   }
 
   /** A node that was drained and has stopped for good is never back, and is not missed. */
@@ -74,16 +78,32 @@ final class StopRule {
       return Optional.of("the controllers are changing");
     }
     List<NodeId> controllers = set.voters();
-    long voting =
+    if (!controllers.contains(asker.id())) {
+      return Optional.empty();
+    }
+    List<NodeStatus> voting =
         controllers.stream()
             .flatMap(node -> Stream.ofNullable(staying.get(node)))
             .filter(node -> node.fitness().letsVote(node.member()))
-            .count();
+            .toList();
     int needed = controllers.size() / 2 + 1;
-    return !controllers.contains(asker.id()) || voting >= needed
+    if (voting.size() < needed) {
+      return Optional.of(
+          "%d other controllers must vote meanwhile, and %d would"
+              .formatted(needed, voting.size()));
+    }
+    Predicate<NodeStatus> couldLead =
+        one -> voting.stream().filter(other -> hearEachOther(one, other)).count() >= needed;
+    return voting.stream().anyMatch(couldLead)
         ? Optional.empty()
         : Optional.of(
-            "%d other controllers must vote meanwhile, and %d would".formatted(needed, voting));
+            "the controllers %s could elect no leader, since they do not hear each other"
+                .formatted(voting.stream().map(node -> node.member().id()).toList()));
+  }
+
+  private static boolean hearEachOther(NodeStatus one, NodeStatus other) {
+    return !one.unreached().contains(other.member().id())
+        && !other.unreached().contains(one.member().id());
   }
 
   private Optional<String> ofShards(Groups groups) {
@@ -103,8 +123,10 @@ final class StopRule {
               .formatted(group.shards(), group.members()));
     }
     Group.Move move = group.move();
-    if (move == null) {
-      return Optional.empty();
+    Optional<String> ofNow =
+        group.seatOf(asker.id()) == null ? Optional.empty() : ofLinks(sound, group);
+    if (move == null || ofNow.isPresent()) {
+      return ofNow;
     }
     var after = new ArrayList<>(sound);
     after.remove(move.from());
@@ -112,10 +134,26 @@ final class StopRule {
       after.add(move.to());
     }
     return takeWrites(after, group)
-        ? Optional.empty()
+        ? ofLinks(after, group)
         : Optional.of(
             "shards %s would not keep two replicas once they have moved from %s to %s"
                 .formatted(group.shards(), move.from(), move.to()));
+  }
+
+  /** A coordinator that does not reach the asker anyway loses nothing by its stop. */
+  private Optional<String> ofLinks(List<NodeId> replicas, Group group) {
+    for (NodeStatus node : staying.values()) {
+      List<NodeId> unreached = node.unreached();
+      if (node.member().has(Role.COORDINATOR)
+          && !unreached.isEmpty()
+          && !unreached.contains(asker.id())
+          && !takeWrites(replicas.stream().filter(not(unreached::contains)).toList(), group)) {
+        return Optional.of(
+            "writes through %s to shards %s would fail, since it gets no answer from %s"
+                .formatted(node.member().id(), group.shards(), unreached));
+      }
+    }
+    return Optional.empty();
   }
 
   /** A group whose disks refuse puts already loses nothing more by that, and may need the stop. */
@@ -138,17 +176,30 @@ final class StopRule {
         && group.shards().minus(node.replicas().serving()).isEmpty();
   }
 
-  private Optional<String> ofCoordinators() {
-    List<NodeId> others =
+  private Optional<String> ofCoordinators(Groups groups) {
+    List<NodeStatus> others =
         all.stream()
-            .map(NodeStatus::member)
-            .filter(member -> member.has(Role.COORDINATOR) && !member.id().equals(asker.id()))
-            .map(Member::id)
+            .filter(node -> node.member().has(Role.COORDINATOR))
+            .filter(node -> !node.member().id().equals(asker.id()))
             .toList();
-    return !asker.has(Role.COORDINATOR)
-            || others.isEmpty()
-            || others.stream().anyMatch(staying::containsKey)
+    if (!asker.has(Role.COORDINATOR) || others.isEmpty()) {
+      return Optional.empty();
+    }
+    List<NodeStatus> ready =
+        others.stream().filter(node -> staying.containsKey(node.member().id())).toList();
+    if (ready.isEmpty()) {
+      return Optional.of("no other coordinator would be ready");
+    }
+    return isCutOff(own, groups) || !ready.stream().allMatch(node -> isCutOff(node, groups))
         ? Optional.empty()
-        : Optional.of("no other coordinator would be ready");
+        : Optional.of("no other coordinator reaches two replicas of every shard");
+  }
+
+  private static boolean isCutOff(NodeStatus coordinator, Groups groups) {
+    return groups.list().stream()
+        .anyMatch(
+            group ->
+                group.members().stream().filter(not(coordinator.unreached()::contains)).count()
+                    < Group.MAJORITY);
   }
 }

@@ -64,15 +64,15 @@ class FitnessTest extends SoloCluster {
 
   @Test
   void writesThatMissOneReplicaAreYellowAndThoseThatMissTwoAreRed() {
-    client(1).reportUnreached(List.of(node(2)));
+    client(0).reportUnreached(List.of(node(2)));
     world.runFor(SECOND);
     assertThat(severities()).containsOnly(YELLOW);
 
-    client(1).reportUnreached(List.of(node(2), node(3)));
+    client(0).reportUnreached(List.of(node(2), node(3)));
     world.runFor(SECOND);
     assertThat(severities()).contains(RED);
 
-    client(1).reportUnreached(List.of());
+    client(0).reportUnreached(List.of());
     world.runFor(SECOND);
     assertThat(severities()).isEmpty();
   }

@@ -69,6 +69,7 @@ final class Membership {
       wiring =
           own -> {
             own.watch(loop, controller::follow);
+            own.reportUnheardVotersFrom(controller::unheardVoters);
             vitals.requireForReadiness(
                 () ->
                     !own.isController(config.self().id())

@@ -11,6 +11,7 @@ import static quillstone.simulation.Script.Y;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,7 @@ import quillstone.control.status.Fitness;
 import quillstone.control.status.Vitals;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.document.Requester;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
@@ -94,6 +96,49 @@ class RolloutTest {
   }
 
   @Test
+  void norIfACoordinatorWouldReachOnlyOneReplica() {
+    Fabric.Rule cut = script.fabric.cut(Y, C);
+    script.world.await(script.begin(Y, script.put()));
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("writes through y");
+    assertThat(script.world.await(ask(X, C))).isEmpty();
+
+    script.world.await(rollouts(X).release(Hold.Kind.LEAVE, C.name()));
+    cut.lift();
+    script.world.runFor(10 * SECONDS);
+    assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  void norToTheOnlyCoordinatorThatReachesAMajority() {
+    script.fabric.cut(Y, B);
+    script.fabric.cut(Y, C);
+    var _ = script.begin(Y, script.put());
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.world.await(ask(X, X)).orElseThrow())
+        .contains("no other coordinator reaches");
+    assertThat(script.world.await(ask(X, Y))).isEmpty();
+  }
+
+  @Test
+  void norToAControllerWhoseFellowsDoNotHearEachOther() {
+    var three = new Script(withThreeControllers());
+    List<NodeId> voters = three.cluster.node(X).control().controllers();
+    NodeId leader = three.world.await(three.cluster.node(X).control().status(SECONDS)).leader();
+    List<NodeId> followers = voters.stream().filter(node -> !node.equals(leader)).toList();
+    var rollouts = new Rollouts(three.cluster.node(X).control(), Requester.INSIDE);
+    three.fabric.cut(followers.getFirst(), followers.getLast());
+    three.world.runFor(10 * SECONDS);
+
+    assertThat(three.world.await(rollouts.askLeave(leader, Long.MAX_VALUE)).orElseThrow())
+        .contains("could elect no leader");
+    assertThat(three.world.await(rollouts.askLeave(followers.getFirst(), Long.MAX_VALUE)))
+        .isEmpty();
+  }
+
+  @Test
   void norIfAMoveThatIsUnderWayWouldLeaveOneReplica() {
     var sameRack = new Script(inOneRack(A, D));
     sameRack.acknowledge(sameRack.put());
@@ -125,6 +170,15 @@ class RolloutTest {
     script.world.await(orders.create(spec, CollectionAdmin.Purpose.PLAIN, Map.of(), 0));
 
     assertThat(script.cluster.groups()).noneMatch(group -> group.members().contains(E));
+  }
+
+  private static Shape withThreeControllers() {
+    Shape usual = Shape.withDefaults(3, 1);
+    var members = new ArrayList<>(usual.members());
+    for (String name : List.of("l", "m")) {
+      members.add(new Member(new NodeId(name), name, List.of(Role.CONTROLLER), name, name));
+    }
+    return new Shape(members, 3, 1, usual.replication(), usual.control(), usual.scatter());
   }
 
   private static Shape inOneRack(NodeId one, NodeId other) {

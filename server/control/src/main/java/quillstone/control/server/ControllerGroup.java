@@ -43,6 +43,14 @@ public final class ControllerGroup {
     return members;
   }
 
+  /** The other voters whose heartbeats have stopped coming here, if this is one. */
+  public List<NodeId> unheard() {
+    return members.stream()
+        .filter(member -> members.contains(self) && !member.equals(self))
+        .filter(member -> attendance.silentNanos(member) > settings.silenceNanos())
+        .toList();
+  }
+
   /** Call it once a heartbeat period. */
   public void tick(boolean hasLeader) {
     ticksWithoutLeader = hasLeader ? 0 : ticksWithoutLeader + 1;

@@ -159,6 +159,7 @@ public final class StatusReport {
       return Stream.empty();
     }
     return attendance.alive().stream()
+        .filter(member -> member.has(Role.COORDINATOR))
         .map(Member::id)
         .filter(node -> !unreachedBy(node).isEmpty())
         .flatMap(node -> problemsOfWrites(node, ledger.groups().list()))
@@ -309,7 +310,10 @@ public final class StatusReport {
         leaving,
         attendance.vitalsOf(node).process(),
         !attendance.vitalsOf(node).ready(),
-        fitnessOf(node).equals(Fitness.SOUND) ? null : fitnessOf(node));
+        fitnessOf(node).equals(Fitness.SOUND) ? null : fitnessOf(node),
+        attendance.isAlive(node)
+            ? unreachedBy(node).stream().filter(attendance::isAlive).toList()
+            : List.of());
   }
 
   private Map<NodeId, ReplicaReport> replicas(Ledger ledger) {

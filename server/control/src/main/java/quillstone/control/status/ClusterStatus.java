@@ -49,6 +49,7 @@ public record ClusterStatus(
    * @param process see {@link Vitals}
    * @param unready whether it has yet to do the whole part of one of its roles
    * @param unfitness null while it is sound. Use {@link #fitness}
+   * @param unreached the nodes that are up, but that its coordinator or controller does not hear
    */
   public record NodeStatus(
       Member member,
@@ -60,7 +61,8 @@ public record ClusterStatus(
       @Added(2) @Nullable ShardSet leaving,
       @Added(3) long process,
       @Added(4) boolean unready,
-      @Added(5) @Nullable Fitness unfitness) {
+      @Added(5) @Nullable Fitness unfitness,
+      @Added(6) List<NodeId> unreached) {
     public Fitness fitness() {
       return requireNonNullElse(unfitness, Fitness.SOUND);
     }

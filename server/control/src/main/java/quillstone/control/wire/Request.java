@@ -30,7 +30,8 @@ public sealed interface Request {
    * @param controllers as the node was given them
    * @param problems what the node knows of that keeps health from green
    * @param fitness null if the node does not say
-   * @param unreached the data nodes that this coordinator's writes do not reach
+   * @param unreached the data nodes that its coordinator's writes do not reach, and the voters that
+   *     its controller does not hear
    * @param heapBytes the node's heap, or 0 if it does not say
    * @param kept of the state that its disk has, or null if it has none
    */

@@ -137,7 +137,8 @@ class InspectionsTest {
             null,
             0,
             false,
-            null);
+            null,
+            List.of());
     var advice = new Advice("n7 is away", ": override", List.of(node(7)));
     answer(
         controller,

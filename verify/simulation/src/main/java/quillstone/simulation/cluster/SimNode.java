@@ -93,16 +93,19 @@ public final class SimNode {
     this.machine = cluster.world().machine(member.id());
     this.boot = machine.start();
     SimLoop loop = boot.loop();
+    Controller controller = null;
     if (member.has(Role.CONTROLLER)) {
       var collection = new CollectionSpec("archive", shape.shards(), Mapping.DEFAULT);
-      Controller.start(
-          loop,
-          boot.network(),
-          cluster.register().join(member.id(), loop),
-          shape.withRole(Role.CONTROLLER),
-          new Founding(collection, shape.founders(), Founding.AUTOMATIC, cluster.isForRestore()),
-          shape.control(),
-          meters);
+      controller =
+          Controller.start(
+              loop,
+              boot.network(),
+              cluster.register().join(member.id(), loop),
+              shape.withRole(Role.CONTROLLER),
+              new Founding(
+                  collection, shape.founders(), Founding.AUTOMATIC, cluster.isForRestore()),
+              shape.control(),
+              meters);
     }
     control =
         ControlClient.start(
@@ -113,6 +116,9 @@ public final class SimNode {
             shape.withRole(Role.CONTROLLER),
             shape.control(),
             meters);
+    if (controller != null) {
+      control.reportUnheardVotersFrom(controller::unheardVoters);
+    }
     loop.when(
         control.joined(),
         _ -> serve(),
