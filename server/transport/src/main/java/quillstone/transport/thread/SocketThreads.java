@@ -1,5 +1,6 @@
 package quillstone.transport.thread;
 
+import io.netty.bootstrap.AbstractBootstrap;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
@@ -95,7 +96,7 @@ public final class SocketThreads implements AutoCloseable {
 
   /** A server on these threads, still in need of its child handler. */
   public ServerBootstrap server() {
-    return new ServerBootstrap()
+    return hastened(new ServerBootstrap())
         .group(acceptor, group)
         .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -106,10 +107,17 @@ public final class SocketThreads implements AutoCloseable {
 
   /** A client on these threads, still in need of its handler. */
   public Bootstrap client() {
-    return new Bootstrap()
+    return hastened(new Bootstrap())
         .group(group)
         .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  private <B extends AbstractBootstrap<B, ?>> B hastened(B sockets) {
+    if (epoll) {
+      Retransmission.hasten(sockets);
+    }
+    return sockets;
   }
 
   /**

@@ -11,11 +11,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -146,6 +150,37 @@ class SocketThreadsTest {
                   });
 
       assertThat(connecting).succeedsWithin(1, MINUTES);
+    }
+  }
+
+  @Test
+  void bothEndsOfAConnectionSendALostPacketAgainWellWithinASearchsTime() throws Exception {
+    // It came with the same release of Linux as the option.
+    assumeTrue(Epoll.isAvailable() && Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms")));
+    var accepted = new CompletableFuture<Channel>();
+    var watcher =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelActive(ChannelHandlerContext context) {
+            accepted.complete(context.channel());
+          }
+        };
+    try (var threads = new SocketThreads("test", 1)) {
+      var address = listen(threads.server().childHandler(watcher));
+
+      Channel caller =
+          threads
+              .client()
+              .handler(new ChannelInboundHandlerAdapter())
+              .connect(address)
+              .sync()
+              .channel();
+
+      for (Channel end : List.of(caller, accepted.get(1, MINUTES))) {
+        var connection = ((EpollSocketChannel) end).tcpInfo();
+        long leastMicros = connection.rto() - connection.rtt() - 4 * connection.rttvar();
+        assertThat(leastMicros).isLessThan(100_000);
+      }
     }
   }
 
