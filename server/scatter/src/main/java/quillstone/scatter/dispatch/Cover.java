@@ -139,7 +139,7 @@ final class Cover {
     Peer peer = leaves.get(leaf);
     long riskNanos = 0;
     for (int queue : queuesOfLeaves[leaf]) {
-      riskNanos = Math.max(riskNanos, queues.get(queue).riskNanos(peer));
+      riskNanos = Math.max(riskNanos, queues.get(queue).riskNanos(peer, nowNanos));
     }
     // This asker's backlog counts twice, since it is the freshest sign of all the others'.
     long backlogNanos = peer.costNanos(peer.calls.queuedShards());
