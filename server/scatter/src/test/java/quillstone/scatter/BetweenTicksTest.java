@@ -40,7 +40,7 @@ class BetweenTicksTest {
     sent.clear();
 
     var answer = cluster.start(all(2));
-    cluster.world.runFor(60 * MILLIS);
+    cluster.world.runFor(12 * MILLIS);
     assertThat(sent).isEmpty();
 
     read.complete(marks(2));

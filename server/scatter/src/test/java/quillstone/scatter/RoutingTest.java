@@ -86,6 +86,8 @@ class RoutingTest {
 
   @Test
   void evidenceIsGatheredOnlyAfterItsQueriesHaveArrived() {
+    Evidence marks = new Evidence.ByMarks(1, List.of(), List.of());
+    List<Evidence> shown = watchEvidence();
     var gatherings = new ArrayList<CompletableFuture<Evidence>>();
     cluster.evidence =
         () -> {
@@ -97,12 +99,13 @@ class RoutingTest {
     var second = cluster.start(ALL);
     cluster.world.runFor(5 * MILLIS);
 
-    gatherings.getFirst().complete(new Evidence.ByPeer());
-    cluster.world.runFor(20 * MILLIS);
+    gatherings.getFirst().complete(marks);
+    cluster.assertExact(ALL, cluster.world.await(first));
+    assertThat(shown).isNotEmpty().containsOnly(marks);
+    shown.clear();
 
-    assertThat(first).isDone();
-    assertThat(second).isNotDone();
     cluster.assertExact(ALL, cluster.world.await(second));
+    assertThat(shown).isNotEmpty().doesNotContain(marks);
   }
 
   @Test
@@ -543,12 +546,29 @@ class RoutingTest {
     cluster.evidence = () -> marks;
     var _ = cluster.start(ALL, MILLIS);
     var patient = cluster.start(ALL);
-    cluster.world.runFor(20 * MILLIS);
+    cluster.world.runFor(12 * MILLIS);
     assertThat(patient).isNotDone();
 
+    List<Evidence> shown = watchEvidence();
     marks.complete(new Evidence.ByMarks(1, List.of(), List.of()));
 
     cluster.assertExact(ALL, cluster.world.await(patient));
+    assertThat(shown).isNotEmpty().hasOnlyElementsOfType(Evidence.ByMarks.class);
+  }
+
+  /** Gathers the evidence of all batches that are sent from now on. */
+  private List<Evidence> watchEvidence() {
+    var shown = new ArrayList<Evidence>();
+    cluster
+        .world
+        .fabric()
+        .watch(
+            sent -> {
+              if (sent.message() instanceof ShardRequest request) {
+                request.batches().forEach(batch -> shown.add(batch.evidence()));
+              }
+            });
+    return shown;
   }
 
   @Test

@@ -69,7 +69,18 @@ class ShortfallTest {
   @Test
   void theControllersTakeHalfOfItsTime() {
     SearchCluster cluster = cluster(false);
-    cluster.evidence = CompletableFuture::new;
+    cluster.evidence =
+        () -> {
+          var read = new CompletableFuture<Evidence>();
+          cluster.world.after(
+              120 * MILLIS, () -> read.complete(new Evidence.ByMarks(0, List.of(), List.of())));
+          return read;
+        };
+    // Only controllers that are always slow are waited for that long.
+    for (int i = 0; i < 20; i++) {
+      var _ = cluster.search(ALL);
+      cluster.world.runFor(SECONDS);
+    }
     cluster.searchers.values().forEach(each -> each.setLatency(Delay.fixed(150 * MILLIS)));
 
     assertThat(shortfallOf(cluster.search(ALL)).cause()).isEqualTo("waited for the controllers");

@@ -19,9 +19,12 @@ public interface Prover {
    */
   void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict);
 
+  /** Hears that batches with this evidence may come, and begins the proof that they will need. */
+  default void expect(Evidence.ByPeer evidence) {}
+
   /**
-   * The same, but fresh only once this replica has also taken all that both its peers had when it
-   * was called, acknowledged or not.
+   * As {@link #prove}, but fresh only once this replica has also taken all that both its peers had
+   * when it was called, acknowledged or not.
    */
   default void proveLevel(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
     verdict.unproven(shards);

@@ -140,6 +140,13 @@ public final class Replica implements Prover {
   }
 
   @Override
+  public void expect(Evidence.ByPeer evidence) {
+    if (duties != null) {
+      duties.expect(evidence);
+    }
+  }
+
+  @Override
   public void proveLevel(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
     if (duties == null) {
       verdict.unproven(shards);

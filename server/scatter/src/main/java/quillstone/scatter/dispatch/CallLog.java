@@ -55,7 +55,7 @@ final class CallLog {
     for (Call call : awaited) {
       for (Attempt attempt : call.open()) {
         if (attempt.isWanted() && isQueued(attempt)) {
-          return nowNanos - call.sentNanos();
+          return call.waitedNanos(nowNanos);
         }
       }
     }
@@ -116,7 +116,7 @@ final class CallLog {
         review(call);
       }
       queuedShards += call.queuedShards;
-      oldestNanos = Math.max(oldestNanos, call.queuedShards > 0 ? ageNanos : 0);
+      oldestNanos = Math.max(oldestNanos, call.queuedShards > 0 ? call.waitedNanos(nowNanos) : 0);
     }
     awaited.removeIf(call -> call.open().isEmpty());
     return oldestNanos;

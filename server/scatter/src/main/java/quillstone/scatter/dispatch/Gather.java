@@ -67,7 +67,6 @@ public final class Gather {
   private final List<Failure> failures = new ArrayList<>(0);
   private final Hedges hedges = new Hedges();
   private final ShardTally missing;
-  private final List<ShardSet> stragglers = new ArrayList<>(0);
   private long number;
   private long firstTick;
   private @Nullable Item lastItem;
@@ -111,12 +110,6 @@ public final class Gather {
 
   public ShardSet missing() {
     return missing.left();
-  }
-
-  /** Whether all that is missing was left out of some answer, and so has been through a queue. */
-  public boolean lacksOnlyStragglers() {
-    return missing.leftCount() == 0
-        || ShardSet.unionOf(stragglers, each -> each).containsAll(missing());
   }
 
   /** What holds it up, or did when it ended. Null if it lacks nothing, or was never sent. */
@@ -290,11 +283,6 @@ public final class Gather {
       end();
     }
     return true;
-  }
-
-  /** Notes the shards that a peer has left out of its answer. */
-  void noteStragglers(ShardSet shards) {
-    stragglers.add(shards);
   }
 
   void noteFailure(Peer peer, ShardSet shards, boolean declined, long nowNanos) {

@@ -17,6 +17,7 @@ import quillstone.model.wire.Added;
  * @param probe whether to reply at once, naming the awaited calls that the node does not have
  * @param trial with a probe of a leaf: shards to search for nothing, to show that it can search. If
  *     it can, it replies a second time.
+ * @param coming to a leaf: the evidence of the asker's newest queries, if they have no marks
  */
 public record ShardRequest(
     Level from,
@@ -25,7 +26,8 @@ public record ShardRequest(
     List<Batch> batches,
     long[] awaited,
     boolean probe,
-    @Added(1) @Nullable ShardSet trial) {
+    @Added(1) @Nullable ShardSet trial,
+    @Added(2) Evidence.@Nullable ByPeer coming) {
   /** Items whose queries all arrived before the evidence was gathered. */
   public record Batch(Evidence evidence, List<Item> items) {}
 

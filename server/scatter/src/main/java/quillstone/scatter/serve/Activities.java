@@ -24,14 +24,14 @@ final class Activities {
     long waitNanos = 0;
     var computing = new ArrayList<JobId>(0);
     for (var call : calls.entrySet()) {
-      long arrivedNanos = call.getValue().arrivedNanos();
+      long readyNanos = call.getValue().readyNanos();
       List<ShardJob> jobs = call.getValue().jobs();
       for (int item = 0; item < jobs.size(); item++) {
         ShardJob job = jobs.get(item);
-        if (!job.isSearched()) {
-          waitNanos = Math.max(waitNanos, workedNanos - arrivedNanos);
+        if (!job.isSearched() && !job.isProving()) {
+          waitNanos = Math.max(waitNanos, workedNanos - readyNanos);
         }
-        if (job.computedNanos() > COMPUTING_SHARE * (nowNanos - arrivedNanos)) {
+        if (job.computedNanos() > COMPUTING_SHARE * (nowNanos - readyNanos)) {
           computing.add(new JobId(call.getKey(), item));
         }
       }

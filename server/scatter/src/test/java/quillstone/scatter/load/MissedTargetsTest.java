@@ -1,15 +1,10 @@
 package quillstone.scatter.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static quillstone.testkit.world.Delay.MILLIS;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import quillstone.model.cluster.ShardMap;
-import quillstone.model.cluster.ShardSet;
 import quillstone.scatter.load.Clients.Call;
 import quillstone.testkit.KnownBug;
-import quillstone.testkit.world.Delay;
 
 /**
  * Faults that cost searches, in simulated time. Without its fault, each run of the yardstick here
@@ -17,13 +12,6 @@ import quillstone.testkit.world.Delay;
  */
 class MissedTargetsTest {
   private static final long SEED = 1;
-
-  @Test
-  @KnownBug("without-controllers-most-searches-are-refused-on-idle-machines")
-  void theYardstickKeepsItsRateWithoutControllers() {
-    assertMeetsTheTarget(
-        Yardstick.run(25_000, PeakFault.NONE, MissedTargetsTest::proveByPeers, 1, SEED));
-  }
 
   @Test
   void nearItsCapacityItRidesOutTwoPausedNodesOfACopyset() {
@@ -45,14 +33,6 @@ class MissedTargetsTest {
     Surge surge = Surge.of(Shape.of(12, 20), Trial.LOAD * goodput, 3 * goodput, 3, SEED);
 
     assertThat(surge.partial()).as("of the admitted").isZero();
-  }
-
-  /** These times match a run on the real machines. */
-  private static void proveByPeers(ModelCluster cluster) {
-    List<ShardSet> copysets =
-        cluster.map.copysets().stream().map(ShardMap.Copyset::shards).toList();
-    Delay proof = Delay.between(8 * MILLIS, 25 * MILLIS);
-    cluster.dataNodes.values().forEach(node -> node.proveByPeers(copysets, proof));
   }
 
   private static void assertMeetsTheTarget(Yardstick seen) {

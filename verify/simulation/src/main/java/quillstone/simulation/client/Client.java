@@ -2,10 +2,12 @@ package quillstone.simulation.client;
 
 import static java.util.Objects.requireNonNull;
 import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -79,17 +81,28 @@ public final class Client implements Documents {
         timeoutNanos);
   }
 
-  /** Gathers evidence as a search would, and shows it to every data node after the delay. */
+  /**
+   * Gathers evidence as a search would, and shows it to every data node after the delay. Evidence
+   * without marks is shown twice, as by a hedge, when a replica may remember a pull for it.
+   */
   public void challenge(boolean byMarks, long delayNanos) {
     Oracle.Floors floors = oracle.floors();
-    CompletableFuture<Evidence> gathered =
-        byMarks
-            ? front.evidence().gather()
-            : CompletableFuture.completedFuture(new Evidence.ByPeer());
-    var _ =
-        gathered.thenAccept(
-            evidence ->
-                world.after(delayNanos, () -> cluster.examiner().challengeAll(evidence, floors)));
+    ObjLongConsumer<Evidence> show =
+        (evidence, nanos) ->
+            world.after(nanos, () -> cluster.examiner().challengeAll(evidence, floors));
+    if (byMarks) {
+      var _ = front.evidence().gather().thenAccept(evidence -> show.accept(evidence, delayNanos));
+    } else {
+      Evidence evidence = numberedRead();
+      show.accept(evidence, delayNanos);
+      show.accept(evidence, 2 * delayNanos);
+    }
+  }
+
+  /** The clock serves as each coordinator's count of its reads, from a start of its own. */
+  private Evidence numberedRead() {
+    long reader = 1L + Math.floorMod(node.id().hashCode(), Integer.MAX_VALUE);
+    return new Evidence.ByPeer(Long.MAX_VALUE, reader, reader * SECONDS + world.nanos());
   }
 
   private <T> CompletableFuture<T> call(
