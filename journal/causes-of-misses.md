@@ -38,6 +38,6 @@ All 737 misses of the run had a label. It showed three faults of the labels, whi
 
 **What the labels cannot tell.** A leaf's decline does not say whether it lacked a proof or room. One copyset is described where several are missing. A late answer that was a refusal has no `took`, so a paused coordinator and a slow network look alike. A late write has no finer cause than that.
 
-**The cost.** A complete answer costs one field set in each gather and one timer for each survey. A round that is still running at half time is examined once, for a few µs. A relay's replies carry up to eight findings for 60 ms after a late job.
+**The cost.** A complete answer costs one field set in each gather and one timer for each survey. A round that is still running at half time is examined once. Where many are late they share one finding for a millisecond, so that an overloaded loop does not walk every copyset for each query. A relay's replies carry up to eight findings for 60 ms after a late job.
 
 The report also names the nodes that did not take an injected fault. The old note of that was written into a second past the step's end, and so never reached a report.

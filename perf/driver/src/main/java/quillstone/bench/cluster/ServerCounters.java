@@ -17,7 +17,7 @@ import quillstone.client.Response;
 public final class ServerCounters {
   private static final Pattern COUNTER =
       Pattern.compile(
-          "quillstone_(\\w*(?:hedge|shard_search|shards_asked|silences|unproven)\\w*)_total(\\{[^}]*})? (\\S+)");
+          "quillstone_(\\w*(?:hedge|shard_search|shards_asked|silences|unproven|search_refusals)\\w*)_total(\\{[^}]*})? (\\S+)");
   private static final Request METRICS =
       Request.read("/metrics").withTimeout(Duration.ofSeconds(1));
 

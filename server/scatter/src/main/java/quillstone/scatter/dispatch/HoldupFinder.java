@@ -16,8 +16,8 @@ import quillstone.scatter.message.Holdup;
 import quillstone.scatter.message.Level;
 
 /**
- * Finds what holds up a gather. It runs only for one that is about to end short, and changes
- * nothing. Owned by the asker's loop.
+ * Finds what holds up a gather. It runs only for one that is late, and no decision rests on it.
+ * Owned by the asker's loop.
  */
 final class HoldupFinder {
   /** A silence or a stall is to blame if it took one of so many parts of the gather's time. */
@@ -25,6 +25,9 @@ final class HoldupFinder {
 
   /** An asker with work under way ticks more often than this. */
   private static final long LONGEST_TICK_NANOS = MILLISECONDS.toNanos(25);
+
+  /** In overload every gather is late, and they share one finding for this long. */
+  private static final long SHARED_NANOS = MILLISECONDS.toNanos(1);
 
   private record Missing(ShardQueue queue, ShardSet shards) {}
 
@@ -35,6 +38,9 @@ final class HoldupFinder {
   // The latest tick, on the loop's clock and on the one that stands still in a stall.
   private long tickNanos;
   private long awakeNanos;
+
+  private @Nullable Holdup latest;
+  private long latestNanos;
 
   HoldupFinder(NodeId self, Level level, Loop loop, Supplier<Topology> topology) {
     stalled = new Node(self, level == Level.RELAY ? "relay stalled" : "coordinator stalled");
@@ -63,11 +69,16 @@ final class HoldupFinder {
         stalledNanos()
             - earlierStallsNanos
             + Math.max(0, loop.nanos() - tickNanos - LONGEST_TICK_NANOS);
-    Holdup found = atPeers(gather, ageNanos);
+    if (latest == null
+        || loop.nanos() - latestNanos >= SHARED_NANOS
+        || !gather.missing().containsAll(latest.shards())) {
+      latest = atPeers(gather, ageNanos);
+      latestNanos = loop.nanos();
+    }
     return stallNanos > Math.max(LONGEST_TICK_NANOS, ageNanos / PARTS)
-            && (found == null || !found.isDecisive())
+            && (latest == null || !latest.isDecisive())
         ? new Holdup(gather.missing(), List.of(stalled))
-        : found;
+        : latest;
   }
 
   private @Nullable Holdup atPeers(Gather gather, long ageNanos) {
