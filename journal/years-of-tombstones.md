@@ -17,4 +17,4 @@ have to be built in the heap; a lookup there is a binary search.
 under a second. Getting there took 27 µs of the removals' thread for each tombstone, most of it in two binary searches of the largest files.
 
 **What remains.** A takedown stays in its file's open list until a merge meets the version that closed it, and a listing skips it by a lookup. After a mass takedown,
-passes pay for that until the two files are merged. A merge of the largest files of tombstones takes minutes, and an erasure waits behind it.
+passes pay for that until the two files are merged. A merge of the largest files of tombstones takes minutes, and [has a thread of its own](bugs/erasure-waits-behind-a-merge-of-tombstones.md).

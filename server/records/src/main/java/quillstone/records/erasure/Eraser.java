@@ -1,10 +1,12 @@
 package quillstone.records.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +15,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
@@ -46,12 +50,9 @@ public final class Eraser {
   private final Loop loop;
   private final Network.Port<Report> port;
   private final Copies copies;
-  private final Duration within;
+  private final PassSchedule schedule;
   private final long periodNanos;
-
-  /** How long a pass may yield to searches. */
   private final long spareNanos;
-
   private final Counter passes;
 
   /** By shard, what the latest pass to succeed has covered. */
@@ -66,30 +67,34 @@ public final class Eraser {
 
   private volatile BooleanSupplier withholds = () -> false;
   private long lastSpell;
-  private boolean recovered;
+
+  /** Those that have begun to serve since the last tick. */
+  private ShardSet recovered = ShardSet.EMPTY;
+
   private ShardSet serving = ShardSet.EMPTY;
   private ShardSet wanted = ShardSet.EMPTY;
   private volatile boolean passing;
-  private long dueNanos;
+  private volatile long passBeganNanos;
   private long retryNanos;
 
   /** The shards that their latest pass did not erase. */
   private volatile ShardSet failed = ShardSet.EMPTY;
 
-  /** When the latest whole pass to end had begun. */
-  private volatile long coveredNanos;
-
   private Eraser(Loop loop, Network network, Copies copies, Duration within, MeterRegistry meters) {
     this.loop = loop;
     this.port = network.port(Messages.REPORT);
     this.copies = copies;
-    this.within = within;
-    // A takedown waits half of its time at most for a pass, which leaves the pass the other half.
-    this.periodNanos = within.toNanos() / 2;
-    this.spareNanos = periodNanos / 4;
+    this.schedule = new PassSchedule(within, network.self(), loop.nanos());
+    this.periodNanos = schedule.periodNanos;
+    this.spareNanos = schedule.spareNanos;
     this.passes = meters.counter("quillstone.erasure.passes");
-    this.coveredNanos = loop.nanos();
-    this.dueNanos = loop.nanos() + periodNanos;
+    TimeGauge.builder(
+            "quillstone.erasure.running",
+            () -> passing ? loop.nanos() - passBeganNanos : 0,
+            NANOSECONDS)
+        .register(meters);
+    TimeGauge.builder("quillstone.erasure.last.pass", schedule::tookNanos, NANOSECONDS)
+        .register(meters);
   }
 
   /**
@@ -117,7 +122,7 @@ public final class Eraser {
   /** Any thread may call it. */
   public List<HealthProblem> problems(boolean keepsDamagedFiles) {
     ShardSet unerased = failed.intersect(copies.store().shards());
-    boolean overdue = loop.nanos() - coveredNanos > within.toNanos();
+    boolean overdue = schedule.isOverdue(loop.nanos());
     if (keepsDamagedFiles && (overdue || !unerased.isEmpty())) {
       return List.of(
           HealthProblem.yellow(
@@ -129,13 +134,7 @@ public final class Eraser {
               "the erasure of %d shards has failed, as it does on a full disk or beside an unknown index's folder: see the node's log"
                   .formatted(unerased.size())));
     }
-    if (overdue) {
-      return List.of(
-          HealthProblem.yellow(
-              "erasure is overdue, since its passes take too long for --erase-within-seconds "
-                  + within.toSeconds()));
-    }
-    return List.of();
+    return schedule.lateness(loop.nanos()).map(HealthProblem::yellow).stream().toList();
   }
 
   /**
@@ -144,8 +143,12 @@ public final class Eraser {
    * from when the pass was due, since one that begins late has no longer. Any thread may call it.
    */
   public double haste() {
-    long lateNanos = loop.nanos() - (coveredNanos + periodNanos + spareNanos);
-    return passing ? Math.clamp((double) lateNanos / spareNanos, 0, 1) : 0;
+    return passing ? schedule.haste(loop.nanos()) : 0;
+  }
+
+  /** Has the racks of these members begin their passes in turn. Any thread may call it. */
+  public void takeTurnsAmong(Supplier<List<Member>> members) {
+    schedule.takeTurnsAmong(members);
   }
 
   /** Has it answer no poll while this holds. Any thread may call it. */
@@ -159,8 +162,8 @@ public final class Eraser {
     }
     for (int shard : now.minus(serving)) {
       spells.put(shard, ++lastSpell);
-      recovered = true;
     }
+    recovered = recovered.union(now.minus(serving));
     serving = now;
   }
 
@@ -170,10 +173,15 @@ public final class Eraser {
 
   private void tick() {
     loop.schedule(Math.min(TICK_NANOS, periodNanos), this::tick);
-    // A replica that has just recovered may have an old disk, or a peer's files.
-    if (recovered || loop.nanos() - dueNanos >= 0) {
-      recovered = false;
+    ShardSet fresh = recovered;
+    recovered = ShardSet.EMPTY;
+    long leftNanos = schedule.nanosToNext(loop.nanos());
+    if (leftNanos <= 0) {
       pass(ShardSet.ALL);
+    } else if (!fresh.isEmpty()) {
+      // A replica that has just recovered may have an old disk, or a peer's files. The node's other
+      // shards are left to their turn, unless this pass could hold that up.
+      pass(fresh.equals(serving) || leftNanos < periodNanos / 2 ? ShardSet.ALL : fresh);
     } else if (!passing && loop.nanos() - retryNanos >= 0) {
       pass(failed);
     }
@@ -188,9 +196,10 @@ public final class Eraser {
     ShardSet chosen = wanted;
     long beganNanos = loop.nanos();
     wanted = ShardSet.EMPTY;
+    passBeganNanos = beganNanos;
     passing = true;
     if (chosen.equals(ShardSet.ALL)) {
-      dueNanos = beganNanos + periodNanos;
+      schedule.noteBegun(beganNanos);
     }
     // Lists first and erases afterwards: a pass covers only the takedowns that came before it.
     var found = new TreeMap<Integer, OpenTakedowns>();
@@ -202,7 +211,7 @@ public final class Eraser {
           erased.keySet().removeIf(chosen.minus(left)::contains);
           erased.putAll(found);
           if (chosen.equals(ShardSet.ALL)) {
-            coveredNanos = beganNanos;
+            schedule.noteEnded(beganNanos, loop.nanos());
           }
           ended(chosen, left);
         },

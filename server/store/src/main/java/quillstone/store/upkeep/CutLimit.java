@@ -18,8 +18,8 @@ public final class CutLimit {
             own.tombstones(),
             own.pinnedBytes(),
             own.splitBytes());
-    // An erasure may take twice the heap of a merge, from the shares that are seldom full.
-    ofErasure = MergeLimit.large(2 * Math.min(receiversMergeBytes, Long.MAX_VALUE / 2));
+    int times = MergeLimit.ERASURE_HEAPS;
+    ofErasure = MergeLimit.large(times * Math.min(receiversMergeBytes, Long.MAX_VALUE / times));
   }
 
   /** Whether the receiver could rewrite a segment like this one. */

@@ -21,6 +21,9 @@ record MergeLimit(
   /** So many are merged within seconds. */
   static final int SMALL_DOCUMENTS = 1 << 17;
 
+  /** An erasure may take so many times the heap of a merge, from shares that are seldom full. */
+  static final int ERASURE_HEAPS = 2;
+
   /** Merges of small segments must go on however short memory is, since they free some. */
   private static final long MIN_PINNED_BYTES = 24 << 20;
 
@@ -39,7 +42,12 @@ record MergeLimit(
   /** For the thread that keeps up with flushes meanwhile. */
   static MergeLimit small(long mergeBytes) {
     return new MergeLimit(
-        mergeBytes / 8, Long.MAX_VALUE, SMALL_DOCUMENTS, 1 << 20, Long.MAX_VALUE, Long.MAX_VALUE);
+        mergeBytes / 8,
+        Long.MAX_VALUE,
+        SMALL_DOCUMENTS,
+        SMALL_DOCUMENTS,
+        Long.MAX_VALUE,
+        Long.MAX_VALUE);
   }
 
   /**

@@ -40,7 +40,8 @@ import quillstone.store.state.Rewrite;
 
 /**
  * Runs merges, on one thread for any size and one for small ones only. That bounds their heap, and
- * keeps a merge of minutes from letting flushes pile up. Thread-safe.
+ * keeps a merge of minutes from letting flushes pile up. A third takes the large merges of
+ * tombstones, which need no heap, so that no erasure waits behind one. Thread-safe.
  */
 public final class Merger implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(250);
@@ -87,6 +88,7 @@ public final class Merger implements AutoCloseable {
   private final DeadTextClock deadText;
   private final Workers anySize = new Workers("index-merge", 1);
   private final Workers smallOnly = new Workers("index-merge-small", 1);
+  private final Workers tombstonesOnly = new Workers("index-merge-tombstones", 1);
 
   /** They write the {@link MergeParts} of what the first thread has claimed. */
   private final Workers helpers;
@@ -95,6 +97,7 @@ public final class Merger implements AutoCloseable {
   private final SegmentHeap segmentHeap;
   private final long restingBytes;
   private final Counter versionsWritten;
+  private final Counter erasureBytes;
   private final Set<SegmentFile> claimed = new HashSet<>();
   private final MergeFailures failures = new MergeFailures();
 
@@ -117,6 +120,9 @@ public final class Merger implements AutoCloseable {
 
   /** As of the last choice of a merge. */
   private volatile Copysets copysets = Copysets.UNDIVIDED;
+
+  /** That of the pass of erasure which is under way, and may be waiting for any merge. */
+  private volatile DoubleSupplier erasureUrgency = () -> 0;
 
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
@@ -145,6 +151,7 @@ public final class Merger implements AutoCloseable {
     limit = MergeLimit.large(settings.mergeBytes());
     smallLimit = MergeLimit.small(settings.mergeBytes());
     versionsWritten = meters.counter("quillstone.index.merged.rows");
+    erasureBytes = meters.counter("quillstone.erasure.written.bytes");
     // One merge for each turn, so that an erasure gets the thread.
     anySize.repeat(PAUSE, this::mergeByPolicy);
     smallOnly.repeat(
@@ -172,18 +179,36 @@ public final class Merger implements AutoCloseable {
    * it, or be given up for an export. It fails if there is no room.
    */
   CompletableFuture<Void> rewrite(List<SegmentFile> wanted, ErasureHaste haste) {
-    return anySize.run(() -> rewriteHere(wanted, haste));
+    return anySize.run(() -> rewriteHere(wanted, haste, limit.heapBytes()));
   }
 
-  /** The same on this thread. */
-  void rewriteHere(List<SegmentFile> wanted, ErasureHaste haste)
+  /**
+   * The same on this thread, for a pass that one thread would not finish in good time. So that two
+   * of the largest segments fit, it may have {@linkplain MergeLimit#ERASURE_HEAPS more heap}.
+   */
+  void rewriteBesideOthers(SegmentFile wanted, ErasureHaste haste)
       throws IOException, InterruptedException {
-    BooleanSupplier unwanted = () -> haste.canWait() && yieldsToExports();
+    rewriteHere(List.of(wanted), haste, MergeLimit.ERASURE_HEAPS * limit.heapBytes());
+  }
+
+  private void rewriteHere(List<SegmentFile> wanted, ErasureHaste haste, long heapBytes)
+      throws IOException, InterruptedException {
+    BooleanSupplier unwanted = () -> haste.canWait() && yieldsToExports() && heap.isAwaited();
     if (!merge(
         (free, room) -> firstToRewrite(wanted, free, room),
-        sources -> joinLarge(sources, haste::urgency, unwanted))) {
-      awaitMerges();
+        sources ->
+            heap.lend(
+                RewriteHeap.bytesOf(sources),
+                heapBytes,
+                anySize::isClosed,
+                () -> erasureBytes.increment((double) join(sources, haste::urgency, unwanted))))) {
+      awaitMerges(wanted.getFirst()::equals);
     }
+  }
+
+  /** Has all merges rest no more than a pass of erasure does. */
+  void hurryWith(DoubleSupplier urgency) {
+    erasureUrgency = urgency;
   }
 
   /** See {@link quillstone.model.store.ShardStore#noteCopysets}. */
@@ -235,8 +260,18 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Waits for the merges that are under way. */
-  synchronized void awaitMerges() throws InterruptedException {
-    List<SegmentFile> merging = List.copyOf(claimed);
+  void awaitMerges() throws InterruptedException {
+    awaitMerges(_ -> true);
+  }
+
+  /** The sources of the merges that are under way. */
+  synchronized Set<SegmentFile> merging() {
+    return Set.copyOf(claimed);
+  }
+
+  /** Waits for those that have any such source. */
+  synchronized void awaitMerges(Predicate<SegmentFile> source) throws InterruptedException {
+    List<SegmentFile> merging = claimed.stream().filter(source).toList();
     while (!Collections.disjoint(claimed, merging)) {
       wait();
     }
@@ -278,6 +313,7 @@ public final class Merger implements AutoCloseable {
   public void close() {
     anySize.close();
     smallOnly.close();
+    tombstonesOnly.close();
     helpers.close();
     segmentHeap.remove(files);
   }
@@ -376,6 +412,19 @@ public final class Merger implements AutoCloseable {
     if (sources.isEmpty()) {
       return;
     }
+    if (!sources.getFirst().hasIndex()
+        && sources.stream().mapToLong(MaskedSource::keptVersions).sum()
+            > MergeLimit.SMALL_DOCUMENTS) {
+      tombstonesOnly.start(
+          () -> {
+            try {
+              join(sources, this::urgency, () -> false);
+            } finally {
+              release(sources);
+            }
+          });
+      return;
+    }
     // Nobody waits for a merge in a load, or for one of tombstones.
     boolean awaited = fanIn != MergePolicy.LOADING_FAN_IN && sources.getFirst().hasIndex();
     var claims = new ArrayList<>(List.of(sources));
@@ -438,7 +487,8 @@ public final class Merger implements AutoCloseable {
         () -> join(sources, urgency, () -> unwanted.getAsBoolean() && heap.isAwaited()));
   }
 
-  private void join(List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)
+  /** Returns the bytes that it has written. */
+  private long join(List<MaskedSource> sources, DoubleSupplier urgency, BooleanSupplier unwanted)
       throws IOException {
     var written = new AtomicLong();
     LongConsumer onWritten =
@@ -453,8 +503,10 @@ public final class Merger implements AutoCloseable {
       noteResult(sources, rewrite.files());
       var _ = state.installIfCurrent(rewrite);
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
+      return rewrite.files().stream().mapToLong(SegmentFile::bytes).sum();
     } catch (CancellationException _) {
       // The policy will choose it again.
+      return written.get();
     } catch (IOException | RuntimeException e) {
       noteFailure(sources, e);
       throw e;
@@ -515,7 +567,8 @@ public final class Merger implements AutoCloseable {
   }
 
   private double urgency() {
-    return Math.max(deadText.haste(System.nanoTime()), 2.0 * backlog() / URGENT_BACKLOG - 1);
+    double own = Math.max(deadText.haste(System.nanoTime()), 2.0 * backlog() / URGENT_BACKLOG - 1);
+    return Math.max(own, erasureUrgency.getAsDouble());
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -97,13 +98,39 @@ public final class SegmentEraser implements AutoCloseable {
   /** Gives the shards that could not be rewritten. */
   private ShardSet rewriteAll(ShardSet shards, long spareNanos)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    // A flush or a merge that began earlier may be copying a version that has since been taken
-    // down.
+    var early = new ErasureHaste(System.nanoTime(), spareNanos, 0);
+    merger.hurryWith(early::urgency);
+    try {
+      Map<SegmentFile, ShardSet> tainted = findTaintedAfterMerges(shards);
+      return rewriteAll(
+          tainted, new ErasureHaste(early.startNanos(), spareNanos, nanosFor(tainted.keySet())));
+    } finally {
+      merger.hurryWith(() -> 0);
+    }
+  }
+
+  /**
+   * A flush or a merge that began earlier may be copying a version that has since been taken down.
+   * But one of tombstones can take minutes, and seldom has anything to erase.
+   */
+  private Map<SegmentFile, ShardSet> findTaintedAfterMerges(ShardSet shards)
+      throws InterruptedException {
     committer.checkpoint().join();
-    merger.awaitMerges();
+    Set<SegmentFile> earlier = merger.merging();
+    merger.awaitMerges(file -> earlier.contains(file) && file.index() != null);
     Map<SegmentFile, ShardSet> tainted = findTainted(shards);
-    var haste = new ErasureHaste(startNanos, spareNanos, nanosFor(tainted.keySet()));
+    // Such a file is being merged, or was a moment ago, or has been dropped from under its merge.
+    List<SegmentFile> suspect =
+        earlier.stream()
+            .filter(file -> file.index() == null)
+            .filter(file -> tainted.containsKey(file) || state.peek().maskOf(file) == null)
+            .toList();
+    merger.awaitMerges(suspect::contains);
+    return suspect.stream().anyMatch(tainted::containsKey) ? findTainted(shards) : tainted;
+  }
+
+  private ShardSet rewriteAll(Map<SegmentFile, ShardSet> tainted, ErasureHaste haste)
+      throws IOException, InterruptedException {
     rewriteSideBySide(List.copyOf(tainted.keySet()), haste);
     ShardSet left = ShardSet.EMPTY;
     while (true) {
@@ -145,7 +172,7 @@ public final class SegmentEraser implements AutoCloseable {
           rewriters.run(
               () -> {
                 for (SegmentFile file; (file = large.poll()) != null; ) {
-                  merger.rewriteHere(List.of(file), haste);
+                  merger.rewriteBesideOthers(file, haste);
                   letOldFilesGo();
                 }
               }));
