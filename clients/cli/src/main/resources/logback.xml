@@ -22,6 +22,8 @@
     <OnMatch>DENY</OnMatch>
   </turboFilter>
 
+  <turboFilter class="quillstone.cli.text.BackstageFilter"/>
+
   <logger name="org.apache.ratis" level="error"/>
   <logger name="software.amazon.awssdk" level="error"/>
   <root level="info">

@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -84,6 +86,13 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
     var sizes = new HashMap<Integer, StoreSize>();
     open.all().forEach(index -> sizes.put(index.spec().firstShard(), index.store().size()));
     return sizes;
+  }
+
+  /** The collection of which this node has most documents, if any. Any thread may call it. */
+  public Optional<UnnoticedStore> largest() {
+    return open.all().stream()
+        .max(Comparator.comparingLong(index -> index.store().size().documents()))
+        .map(UnnoticedStore::new);
   }
 
   /** What an operator should know of the indexes. Any thread may call it. */

@@ -82,7 +82,8 @@ final class OpenCollections implements AutoCloseable {
     this.meters = meters;
     commons = new StoreCommons(settings.store().bufferBytes());
     searchThreads =
-        new SearchThreads(settings.searchThreads(), settings.costlySearchCores(), meters);
+        new SearchThreads(
+            settings.searchThreads(), settings.costlySearchCores(), settings.heapBytes(), meters);
   }
 
   /**

@@ -124,9 +124,13 @@ final class ColdStart {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime(),
         threadNanos.values().stream().mapToLong(Long::longValue).sum(),
         compiler == null ? 0 : MILLISECONDS.toNanos(compiler.getTotalCompilationTime()),
-        Stream.of("quillstone.search.shard.searches", "quillstone.search.shards.asked")
-            .flatMap(name -> meters.find(name).counters().stream())
-            .mapToDouble(Counter::count)
-            .sum());
+        searchCounters(meters).stream().mapToDouble(Counter::count).sum());
+  }
+
+  /** One of these rises with each search that the node takes part in, in whichever role. */
+  static List<Counter> searchCounters(MeterRegistry meters) {
+    return Stream.of("quillstone.search.shard.searches", "quillstone.search.shards.asked")
+        .flatMap(name -> meters.find(name).counters().stream())
+        .toList();
   }
 }

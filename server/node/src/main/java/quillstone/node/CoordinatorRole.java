@@ -109,7 +109,7 @@ final class CoordinatorRole {
       ScatterSettings scatter) {
     var network = machine.network();
     var metrics = machine.metrics();
-    var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
+    var settings = ReplicationSettings.forHeap(machine.heapBytes());
     Loop writes = machine.newLoop("writes");
     SigningKeyMaker.start(writes, controllers);
     controllers.watch(writes, new AnalyzerBuilder()::update);
@@ -175,10 +175,12 @@ final class CoordinatorRole {
     var stats = new IndexStatsReader(status, usages);
     // On one core the searches take turns with the compiler and the warm-up.
     Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
-    Thread.ofPlatform()
-        .name("rehearsal")
-        .daemon()
-        .start(() -> readiness.rehearse(probed.mapping(), longest));
+    if (machine.ownsProcess()) {
+      Thread.ofPlatform()
+          .name("rehearsal")
+          .daemon()
+          .start(() -> readiness.rehearse(probed.mapping(), longest));
+    }
     Supplier<CompletableFuture<ShardSet>> served =
         () -> controllers.recentStatus(PROBE_NANOS).thenApply(now -> now.servedBy(1));
     return Stream.of(

@@ -190,6 +190,11 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("index");
   }
 
+  /** The files of the {@link PracticeCluster}, while there is one. None has a user's data. */
+  Path practice() {
+    return root.resolve("practice");
+  }
+
   /** Has the era in which the controllers know of any override that left this data out. */
   Path overridesOnRecord() {
     return root.resolve("overrides-on-record");

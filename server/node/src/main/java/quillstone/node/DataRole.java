@@ -14,7 +14,6 @@ import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.engine.CollectionFolders;
 import quillstone.engine.IndexRouter;
-import quillstone.engine.IndexSettings;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
@@ -63,7 +62,7 @@ final class DataRole {
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
-    var settings = IndexSettings.forMachine(machine.cores(), Runtime.getRuntime().maxMemory());
+    var settings = machine.indexSettings();
     awaitCatalog(machine, controllers);
     ShardSet expected =
         controllers
@@ -79,7 +78,7 @@ final class DataRole {
             machine.diskGate(),
             settings,
             metrics);
-
+    machine.onClose(index);
     controllers.reportProblemsFrom(index::problems);
 
     // Replicas may start before the leaf does, and green must mean that they can be searched.
@@ -104,7 +103,7 @@ final class DataRole {
             log,
             index,
             controllers,
-            ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
+            ReplicationSettings.forHeap(machine.heapBytes()),
             metrics);
     long era = controllers.state().position().era();
     var _ =

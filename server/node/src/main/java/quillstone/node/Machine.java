@@ -10,9 +10,17 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.control.client.MemoryFile;
+import quillstone.engine.IndexSettings;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
@@ -37,6 +45,18 @@ import quillstone.transport.thread.ThreadLoop;
  * them.
  */
 final class Machine {
+  /**
+   * The terms of a node that runs inside another's process.
+   *
+   * @param cores it has the threads for so many
+   * @param heapBytes it sizes its buffers as for a heap of so much
+   * @param pool the memory for its segments
+   * @param onFailure is told of what would otherwise stop the process
+   */
+  record Lodging(int cores, long heapBytes, BlockPool pool, Consumer<Throwable> onFailure) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
+
   /** A client's write has timed out by then. */
   private static final Duration LONGEST_WRITE = Duration.ofSeconds(2);
 
@@ -46,16 +66,20 @@ final class Machine {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Faults faults = new Faults();
-  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final int cores;
 
   private final List<FileDisk> disks = new CopyOnWriteArrayList<>();
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private final @Nullable Lodging lodging;
   private final boolean warmsUp;
   private final DataFolder folder;
   private final TcpNetwork tcp;
   private final Network network;
   private volatile Runnable lastStep = () -> {};
 
-  Machine(NodeConfig config, LinkSecurity security) throws IOException {
+  Machine(NodeConfig config, LinkSecurity security, @Nullable Lodging lodging) throws IOException {
+    this.lodging = lodging;
+    cores = lodging == null ? Runtime.getRuntime().availableProcessors() : lodging.cores;
     warmsUp = config.warmUp();
     folder = new DataFolder(config.data(), config.self().id());
     var sockets = new SocketThreads("sockets", Math.clamp(cores / 4, 1, 4));
@@ -66,8 +90,15 @@ final class Machine {
             MemoryFile.clusterIn(folder.membership()),
             config.controllers());
     tcp = new TcpNetwork(identity, security, sockets, metrics);
-    tcp.bind(config.listen());
     network = new FaultyNetwork(tcp, faults);
+    onClose(folder);
+    onClose(sockets);
+    if (lodging == null) {
+      watchProcess();
+    }
+  }
+
+  private void watchProcess() {
     HeapWatch.start(HeapAccount.OF_PROCESS);
     metrics.gauge("quillstone.heap.crowded", HeapAccount.OF_PROCESS, it -> it.isCrowded() ? 1 : 0);
     new JvmGcMetrics().bindTo(metrics);
@@ -92,6 +123,19 @@ final class Machine {
     return cores;
   }
 
+  long heapBytes() {
+    return lodging == null ? Runtime.getRuntime().maxMemory() : lodging.heapBytes;
+  }
+
+  IndexSettings indexSettings() {
+    var usual = IndexSettings.forMachine(cores, heapBytes());
+    return lodging == null ? usual : usual.withPool(lodging.pool);
+  }
+
+  boolean ownsProcess() {
+    return lodging == null;
+  }
+
   PrometheusMeterRegistry metrics() {
     return metrics;
   }
@@ -109,7 +153,8 @@ final class Machine {
   }
 
   Loop newLoop(String name) {
-    var loop = new ThreadLoop(name, Machine::crash);
+    var loop = new ThreadLoop(name, lodging == null ? Machine::crash : lodging.onFailure);
+    onClose(loop);
     Lateness.watch(loop, name, metrics);
     return loop;
   }
@@ -121,6 +166,7 @@ final class Machine {
   Disk disk(Path path) throws IOException {
     var disk = new FileDisk(path, diskGate());
     disks.add(disk);
+    onClose(disk);
     return disk;
   }
 
@@ -145,7 +191,9 @@ final class Machine {
   }
 
   ShardSearcher withFaults(ShardSearcher searcher) {
-    return new FaultySearcher(searcher, faults, warmsUp ? FaultySearcher.DRILLED_JOBS : 0);
+    var faulty = new FaultySearcher(searcher, faults, warmsUp ? FaultySearcher.DRILLED_JOBS : 0);
+    onClose(faulty);
+    return faulty;
   }
 
   /** The network beneath any faults. */
@@ -161,5 +209,25 @@ final class Machine {
   void disconnect() {
     lastStep.run();
     tcp.close();
+  }
+
+  /** Names what has threads or open files. */
+  void onClose(AutoCloseable part) {
+    parts.push(part);
+  }
+
+  /**
+   * Ends the node as a crash would, and leaves the process running. A node that has the process to
+   * itself only needs to {@link #disconnect}.
+   */
+  void close() {
+    tcp.close();
+    for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        LOG.warn("A part of the node did not close", e);
+      }
+    }
   }
 }

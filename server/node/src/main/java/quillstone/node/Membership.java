@@ -56,6 +56,7 @@ final class Membership {
               controllers,
               machine.diskGate());
       machine.beforeDisconnecting(raft::part);
+      machine.onClose(raft);
 
       var founding =
           new Founding(

@@ -47,6 +47,7 @@ final class Protection {
     if (credentials == null) {
       return open;
     }
+    machine.onClose(credentials::stopFollowing);
     credentials.followCertificate(machine.metrics());
     return open.secured(
         credentials.https(),

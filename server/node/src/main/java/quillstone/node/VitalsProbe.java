@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -22,11 +23,14 @@ import quillstone.model.store.StoreSize;
  * Keeps this node's {@link Vitals} and {@link Fitness} at hand, so that no heartbeat waits for the
  * disk. Thread-safe.
  */
-final class VitalsProbe {
+final class VitalsProbe implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VitalsProbe.class);
   private static final long PERIOD_SECONDS = 1;
 
   private final long process = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final ScheduledExecutorService measurer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("vitals").daemon().factory());
   private final FileStore device;
   private final List<BooleanSupplier> conditions = new CopyOnWriteArrayList<>();
   private volatile long roomBytes = Vitals.UNKNOWN.roomBytes();
@@ -47,9 +51,8 @@ final class VitalsProbe {
   /** Starts to measure a data node's disk. */
   void measure(Supplier<Map<Integer, StoreSize>> stores) {
     var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("vitals").daemon().factory())
-            .scheduleWithFixedDelay(() -> measureOnce(stores), 0, PERIOD_SECONDS, TimeUnit.SECONDS);
+        measurer.scheduleWithFixedDelay(
+            () -> measureOnce(stores), 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
   /** The condition is asked on the control loop. */
@@ -68,6 +71,11 @@ final class VitalsProbe {
   Vitals sample() {
     boolean ready = conditions.stream().allMatch(BooleanSupplier::getAsBoolean);
     return new Vitals(process, ready, System.currentTimeMillis(), roomBytes, heldBytes);
+  }
+
+  @Override
+  public void close() {
+    measurer.shutdown();
   }
 
   /** Puts are refused at the reserve, so a move leaves as much again for them and for merges. */

@@ -9,7 +9,7 @@ import quillstone.search.remember.RankingMemory;
 /** The threads and the caches that the searches of all of a node's collections share. */
 public final class SearchThreads implements AutoCloseable {
   /** About 100,000 rankings of 20 hits, or fewer in a heap under 4 GB. */
-  private static final int RANKING_BYTES = (int) Math.min(32 << 20, HeapShare.RANKINGS.bytes());
+  private static final int MOST_RANKING_BYTES = 32 << 20;
 
   final SearchScheduler scheduler;
   final RankingMemory rankings;
@@ -22,9 +22,16 @@ public final class SearchThreads implements AutoCloseable {
    * @param costlyCores how many of the threads costly searches may keep busy while others wait
    */
   public SearchThreads(int threads, double costlyCores, MeterRegistry meters) {
+    this(threads, costlyCores, Runtime.getRuntime().maxMemory(), meters);
+  }
+
+  /** The same, with caches as for a heap of this size. */
+  public SearchThreads(int threads, double costlyCores, long heapBytes, MeterRegistry meters) {
     scheduler = new SearchScheduler(threads, costlyCores, meters);
     tableRankings = meters.counter("quillstone.index.table.rankings");
-    rankings = new RankingMemory(RANKING_BYTES, meters);
+    rankings =
+        new RankingMemory(
+            (int) Math.min(MOST_RANKING_BYTES, HeapShare.RANKINGS.of(heapBytes)), meters);
   }
 
   public int count() {

@@ -75,4 +75,10 @@ public final class NodeCredentials {
       Supplier<List<NodeId>> members) {
     return new KeyAuthenticator(keys, loop, network, disk, controllers, members);
   }
+
+  /** Takes up no more changes to the certificate or the keys. */
+  public void stopFollowing() {
+    certificate.stopFollowing();
+    keys.stopFollowing();
+  }
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -24,6 +25,9 @@ final class WatchedCertificate {
   private static final Logger log = LoggerFactory.getLogger(WatchedCertificate.class);
   private static final int PERIOD_SECONDS = 2;
 
+  private final ScheduledExecutorService reader =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("certificate").daemon().factory());
   private final Path folder;
   private final NodeId self;
   private volatile TlsIdentity served;
@@ -72,9 +76,12 @@ final class WatchedCertificate {
     showExpiry("node", () -> served.certificate, meters);
     showExpiry("authority", () -> served.authority, meters);
     var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("certificate").daemon().factory())
-            .scheduleWithFixedDelay(this::reread, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+        reader.scheduleWithFixedDelay(
+            this::reread, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+  }
+
+  void stopFollowing() {
+    reader.shutdown();
   }
 
   void reread() {

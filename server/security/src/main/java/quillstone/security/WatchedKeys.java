@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class WatchedKeys {
   /** A copy that is under way leaves the file missing or partial for a moment. */
   private static final int FAILURES_BORNE = 4;
 
+  private final ScheduledExecutorService reader =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("api-keys").daemon().factory());
   private final Path file;
   private volatile @Nullable Map<String, Caller> callers;
   private volatile List<Long> revoked = List.of();
@@ -39,16 +43,18 @@ final class WatchedKeys {
   /** Reads the file again and again, and passes on the revocations in it each time. */
   void follow(Consumer<List<Long>> onRevoked) {
     var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("api-keys").daemon().factory())
-            .scheduleWithFixedDelay(
-                () -> {
-                  reread();
-                  onRevoked.accept(revoked);
-                },
-                PERIOD_SECONDS,
-                PERIOD_SECONDS,
-                TimeUnit.SECONDS);
+        reader.scheduleWithFixedDelay(
+            () -> {
+              reread();
+              onRevoked.accept(revoked);
+            },
+            PERIOD_SECONDS,
+            PERIOD_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  void stopFollowing() {
+    reader.shutdown();
   }
 
   /** By the hash of their keys. Null while the file cannot be read. */

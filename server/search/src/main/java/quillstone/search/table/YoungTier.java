@@ -29,7 +29,7 @@ import quillstone.store.Snapshot;
  */
 public final class YoungTier implements IndexFollower {
   /** A larger store has none. Beside large segments it is no quicker than the small ones. */
-  private static final int MAX_DOCS = 1 << 17;
+  public static final int MAX_DOCS = 1 << 17;
 
   /** A search appends for about a millisecond at most. */
   private static final int WORDS_PER_SEARCH = 1 << 13;

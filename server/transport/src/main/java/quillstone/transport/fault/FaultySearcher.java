@@ -22,7 +22,7 @@ import quillstone.model.store.ShardSearcher;
  * that is a little late. Compiled code that has never met a straggler is thrown away at the first,
  * here and at the askers, and that would be at peak load. See journal/warming-up.md.
  */
-public final class FaultySearcher implements ShardSearcher {
+public final class FaultySearcher implements ShardSearcher, AutoCloseable {
   /** An answer may be this much later still. A wake-up for each would cost more than its search. */
   private static final long TICK_MILLIS = 10;
 
@@ -72,6 +72,12 @@ public final class FaultySearcher implements ShardSearcher {
   @Override
   public int parallelism() {
     return searcher.parallelism();
+  }
+
+  /** Drops the answers that are being held back. */
+  @Override
+  public void close() {
+    var _ = timer.stop();
   }
 
   private static ShardSet drawSlow(Job job, double share) {

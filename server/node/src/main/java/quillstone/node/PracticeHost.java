@@ -1,0 +1,110 @@
+package quillstone.node;
+
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import quillstone.api.status.NodeUsage;
+import quillstone.engine.IndexRouter;
+import quillstone.engine.UnnoticedStore;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.HeapAccount;
+import quillstone.model.store.StoreSize;
+import quillstone.node.practice.Backstage;
+import quillstone.node.practice.Practice;
+import quillstone.node.practice.Stage;
+
+/** A serving node, as its {@link Practice} sees it. */
+final class PracticeHost implements Practice.Host {
+  /** A smaller cluster is a demonstration or a test, and a practice would be most of its cost. */
+  private static final long LEAST_DOCUMENTS = 10_000;
+
+  private static final long LEAST_HEAP_BYTES = 500 << 20;
+  private static final long DISK_BYTES = 256 << 20;
+  private static final int REPLICAS = 3;
+
+  private final NodeConfig config;
+  private final Machine machine;
+  private final Node.Serving node;
+  private final List<Counter> searches;
+
+  PracticeHost(NodeConfig config, Machine machine, Node.Serving node) {
+    this.config = config;
+    this.machine = machine;
+    this.node = node;
+    searches = ColdStart.searchCounters(machine.metrics());
+  }
+
+  /** Removes what an earlier process left of its practice, and blocks through any of this one's. */
+  void start(boolean wanted) throws InterruptedException {
+    PracticeCluster.remove(machine.folder().practice());
+    if (wanted && machine.heapBytes() >= LEAST_HEAP_BYTES) {
+      new Practice(this).run();
+    }
+  }
+
+  /** It judges by one data node, which is this one if it can be. */
+  @Override
+  public boolean isWorthwhile() {
+    List<NodeId> holders = membersWith(Role.DATA);
+    if (holders.isEmpty()) {
+      return false;
+    }
+    NodeId asked =
+        config.self().has(Role.DATA)
+            ? config.self().id()
+            : holders.get(ThreadLocalRandom.current().nextInt(holders.size()));
+    NodeUsage usage = node.usages().ask(List.of(asked)).join().get(asked);
+    long held =
+        usage == null ? 0 : usage.stores().values().stream().mapToLong(StoreSize::documents).sum();
+    return held * holders.size() / REPLICAS >= LEAST_DOCUMENTS;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    try {
+      Disk.Space space = Disk.Space.of(machine.folder().device());
+      return space.freeBytes() - 2 * space.reserveBytes() > DISK_BYTES
+          && !HeapAccount.OF_PROCESS.isCrowded();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public double searches() {
+    double sum = 0;
+    for (Counter counter : searches) {
+      sum += counter.count();
+    }
+    return sum;
+  }
+
+  @Override
+  public Stage open(Backstage backstage) throws IOException, InterruptedException {
+    int dataNodes = membersWith(Role.DATA).size();
+    var likeness =
+        new PracticeCluster.Likeness(
+            dataNodes,
+            config.credentials() != null,
+            !membersWith(Role.RELAY).isEmpty(),
+            dataNodes / REPLICAS >= config.scatter().pilotLeaves());
+    return PracticeCluster.open(machine.folder().practice(), likeness, backstage::fail);
+  }
+
+  private List<NodeId> membersWith(Role role) {
+    return node.control().state().members().stream()
+        .filter(member -> member.has(role))
+        .map(Member::id)
+        .toList();
+  }
+
+  @Override
+  public Optional<UnnoticedStore> store() {
+    return node.index().flatMap(IndexRouter::largest).filter(store -> !store.shards().isEmpty());
+  }
+}
