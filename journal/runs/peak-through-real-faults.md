@@ -9,3 +9,39 @@
 3. **Depth.** Do 200 million documents on 100 machines hold 10,000 a second through an erasure pass? No smaller cluster has 6 million documents a node together with the floor of a hundred shards.
 
 The scripts were first tried on 17 small machines, for four minutes.
+
+## How the yardstick is run
+
+It has 27 data machines of 8 cores in 9 racks, 10 coordinators of 4, 3 controllers of 2, and 20 million documents in 1,000 shards, with TLS and keys. Slow shards and pauses go on throughout, and a restarted node gets both again. A rack is three data machines. The data folders keep unsynced writes through a loss of power.
+
+A separate program, the *canary*, writes and checks an index of its own beside the benchmark. Drivers on starved hosts are left out before a step begins.
+
+## Before the changes, and after the first
+
+One cluster ran both, in this order, with a full restart between. `8e403ba0` coordinates as 0.6 does, and names the cause of each miss. `64830e6c` has the new proofs and the later cutoff.
+
+**The hosts grew worse between the two, so they show no gain or loss.** They stole 8% of the data machines' time in the first and 12% in the second, when six machines lost 30 to 56% for minutes. In the second the writing driver fell seconds behind: all five drivers had 94.6% good, and the table has the other four.
+
+| at 25,000 and 6,000 a second | `8e403ba0` | `64830e6c` |
+| --- | --- | --- |
+| The whole step | **98.31%** of 600 s | **96.22%** of 440 s |
+| A rack is dead | 94.4% | 99.99% |
+| The minute after it starts cold | 97.7% | 92.7% |
+| One controller after another is dead | 94.5% | 96.5% |
+| Two controllers are paused | 26% in 0.6 | 83.7% |
+| 35,000 a second, with no further fault | **85.6%** of 60 s, and 89.6% without the writing driver | |
+
+The canary checked 447,154 answers and read all 52,241 ids back. It and the benchmark found nothing wrong.
+
+| cause of a miss | `8e403ba0` | `64830e6c` |
+| --- | --- | --- |
+| Refused | 51% | 59% |
+| The coordinator's loop was behind | 16% | 10% |
+| Waited for the controllers | 5% | under 0.4% |
+| No replica of a copyset could answer: silent, behind or unproven | 7% | 13% |
+| Others, mostly one or two queued replicas beside a silent one | 21% | 18% |
+
+- **Refusals overshoot.** In some seconds half of the searches were refused while the median was 80 to 100 ms, and they went on for a second or two after a copyset's short silence.
+- **A coordinator's one loop of searches took 0.53 to 0.57 of a core,** so a bad second's hedges fill it.
+- **A rack cost more when it started than while it was dead.**
+- Even the most starved machines stayed 15 to 20% idle.
