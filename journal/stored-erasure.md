@@ -15,6 +15,19 @@ A shard that was purged once, and is suspected only because a node started on an
 
 A lineage whose one index has never changed writes no note.
 
-**What still goes back to null.** A join, until the newcomer has erased, since it may really have the text. And receipts that 0.6 closed, which have no note, behave as they did there. To spare a join that of ids which the newcomer never had was not built: a put that got a 500 may be on one replica, where a majority's read does not see it.
+**What still goes back to null.** A join, until the newcomer has erased, since it may really have the text. To spare a join that for ids which the newcomer never had takes three things. All its replicas must be heard, since a put that got a 500 may be on one. It must have no former holder. And no put may land between that look and the takedown, which then hides the evidence. `JoinGate` looks only after a put is stored, so the last would need puts to be held back throughout the join. We kept a null that is true over a time that could be false.
 
 **A wrong guess.** We first counted every unpurged shard that no `Remains` name. An unrelated index that was deleted after the closing would then have reopened receipts at a damaged start.
+
+## A member that is deleted
+
+A newcomer that was deleted before it had erased left nothing behind to move the time on.
+
+| option | why not, or why |
+| --- | --- |
+| Keep in the catalog when each deleted member was purged | It needs a clock in the controllers' commands, and a list for each lineage that can never be shortened without moving the times of receipts that are right. |
+| Keep the member until it has erased | A deletion would free its disk up to an hour late. |
+| Mark the closed receipt, and date it at the next read | Reads would write, and two could give different times. |
+| **Reopen the stored receipt** | Chosen. Erasure, the sweep and the lists need nothing new. |
+
+Only a higher external version replaces a receipt, and any above 0 meant closed. Now an odd one is closed and an even one open. Every release has stored only 0 and 1, so their files read as before.

@@ -13,4 +13,4 @@ While one is away, that lasts. No receipt says `erased` too early, and the first
 
 **Tests.** `ErasureAmongIndicesTest.aReceiptThatEveryMemberHadErasedStaysSoWhenOneIsDeleted`, which was expected to fail, and the two that follow it.
 
-**Still open** for a receipt that 0.6 or earlier closed, since it names no shards. `soDoesOneThatAnEarlierReleaseClosed` is expected to fail.
+**Two more forms.** A receipt that 0.6 closed names no shards. The settlement of a deletion now gives it them, so it is null only while that runs (`soDoesOneThatAnEarlierReleaseClosed`). And the copy that a keeper or a new index of the same name got had lost its shards, so deleting a lineage's last index reopened every receipt. It now keeps them (`aReceiptStaysErasedWhenItsIndexIsDeletedAndMadeAgainWithoutAHolder`).

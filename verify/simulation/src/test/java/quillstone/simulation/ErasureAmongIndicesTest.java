@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.api.document.Receipt;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -201,17 +202,22 @@ class ErasureAmongIndicesTest {
 
   /** Such a receipt names no shards. */
   @Test
-  @KnownBug("a-deletion-reopens-receipts-that-the-index-had-erased")
   void soDoesOneThatAnEarlierReleaseClosed() {
     var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
     Instant erased = closeAReceipt();
     Change closed = storedTakedown();
-    byte[] earlier = Receipt.parse(closed.body()).takedown(ID).body();
+    byte[] body = Receipt.parse(closed.body()).takedown(ID).body();
+    var earlier = new Write(Action.TAKEDOWN, ID, closed.version().external() + 2, body);
+    for (String name : List.of("filings", "dockets")) {
+      var documents = s.cluster.node(X).front().own().apply(entry(name));
+      var _ = s.world.await(documents.write(List.of(earlier), 2 * SECONDS));
+    }
+    assertThat(storedTakedown().body()).isEqualTo(body);
 
     deleteDocketsWithoutAHolder();
     s.world.runFor(MANY_PASSES);
 
-    assertThat(shownErased(new Change(closed.key(), closed.version(), earlier))).isEqualTo(erased);
+    assertThat(shownErased()).isEqualTo(erased);
   }
 
   @Test
@@ -259,7 +265,6 @@ class ErasureAmongIndicesTest {
   }
 
   @Test
-  @KnownBug("a-receipt-says-erased-before-a-deleted-member-served-the-text")
   void aMemberThatJoinsWithTheTextAndIsDeletedMovesTheTimeOn() {
     var documents = s.cluster.node(X).front().own().apply(entry("dockets"));
     var _ = s.world.await(documents.write(List.of(s.put()), 2 * SECONDS));
@@ -270,6 +275,67 @@ class ErasureAmongIndicesTest {
     s.world.runFor(3 * MANY_PASSES);
 
     assertThat(shownErased()).isAfter(beforeTheJoin);
+  }
+
+  @Test
+  void soDoesOneThatIsDeletedBeforeItHasGotTheTakedown() {
+    Instant beforeTheJoin = closeAReceipt();
+
+    Fabric.Rule delay = s.fabric.hold(Script.any(Request.Store.class));
+    give(new CollectionCommand.Join(List.of(filings, dockets)));
+    give(CollectionCommand.Rename.deleting(List.of(dockets)));
+    delay.lift();
+    s.world.runFor(3 * MANY_PASSES);
+
+    assertThat(shownErased()).isAfter(beforeTheJoin);
+  }
+
+  @Test
+  void orThatIsDeletedWithTheIndexWhichClosedIt() {
+    Instant beforeTheJoin = closeAReceipt();
+
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    var _ =
+        s.world.await(collections.delete(List.of(filings, dockets), /* separate= */ true, TERMS));
+    var _ = create("filings", 1);
+    s.world.runFor(3 * MANY_PASSES);
+
+    assertThat(shownErased()).isAfter(beforeTheJoin);
+  }
+
+  @Test
+  void theLaterOfTwoTimesFromBeforeAJoinOutlastsItsIndex() {
+    var _ = closeAReceipt();
+    var documents = s.cluster.node(X).front().own().apply(entry("dockets"));
+    var _ = s.world.await(documents.write(List.of(s.takedown()), 2 * SECONDS));
+    s.world.runFor(MANY_PASSES);
+    var _ = s.world.await(collections.join(List.of(filings, dockets), TERMS));
+    Instant later = shownErased();
+
+    deleteDocketsWithoutAHolder();
+    s.world.runFor(MANY_PASSES);
+    assertThat(shownErased()).isEqualTo(later);
+    s.healAndRecover();
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(shownErased()).isNotNull().isEqualTo(later);
+  }
+
+  @Test
+  void aReceiptStaysErasedWhenItsIndexIsDeletedAndMadeAgainWithoutAHolder() {
+    Instant erased = closeAReceipt();
+
+    s.crash(holdersOf("filings").iterator().next());
+    var _ = s.world.await(collections.delete(List.of(filings), /* separate= */ true, TERMS));
+    var _ = create("filings", 1);
+    s.world.runFor(MANY_PASSES);
+
+    assertThat(shownErased()).isEqualTo(erased);
+  }
+
+  private void give(CollectionCommand command) {
+    var service = s.cluster.node(X).front().collections();
+    var _ = s.world.await(service.give(command, Requester.INSIDE));
   }
 
   @Test
@@ -434,20 +500,16 @@ class ErasureAmongIndicesTest {
 
   /** What a client is shown. */
   private Instant shownErased() {
-    return shownErased(storedTakedown());
+    SimNode node = s.cluster.node(X);
+    var shown =
+        new LineageReceipts(node.control()::state, node.front().own())
+            .qualify(entry("filings"), List.of(storedTakedown()));
+    return Receipt.parse(s.world.await(shown).getFirst().body()).erased();
   }
 
   private Change storedTakedown() {
     var own = s.cluster.node(X).front().own().apply(entry("filings"));
     return ((Outcome.Found) s.world.await(own.get(List.of(ID), 2 * SECONDS)).getFirst()).change();
-  }
-
-  private Instant shownErased(Change stored) {
-    SimNode node = s.cluster.node(X);
-    var shown =
-        new LineageReceipts(node.control()::state, node.front().own())
-            .qualify(entry("filings"), List.of(stored));
-    return Receipt.parse(s.world.await(shown).getFirst().body()).erased();
   }
 
   private static List<FileInfo> logOn(Drive drive) {

@@ -32,9 +32,7 @@ public record Receipt(
     UNSIGNED
   }
 
-  /**
-   * The external version of a takedown whose receipt says erased, so that it replaces the first.
-   */
+  /** The least external version of a takedown whose receipt says erased. It replaces the first. */
   public static final long ERASED_VERSION = 1;
 
   private static final int REASON_CHARS = 4096;
@@ -70,7 +68,7 @@ public record Receipt(
 
   /** Whether the version is a takedown whose receipt does not say erased. */
   public static boolean isOpen(Version version) {
-    return version.takenDown() && version.external() < ERASED_VERSION;
+    return version.hasOpenReceipt();
   }
 
   /** A takedown's body, without what a closed one notes for the cluster's own use. */

@@ -110,6 +110,9 @@ public final class FeatureVersion {
   /** From here on a slice has the same ids whatever the number of shards. */
   public static final int SLICES_BY_IDS = 9;
 
+  /** From here on a takedown with an even external version has an open receipt. */
+  public static final int REOPENED_RECEIPTS = 9;
+
   private FeatureVersion() {}
 
   /**

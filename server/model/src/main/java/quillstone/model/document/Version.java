@@ -182,6 +182,19 @@ public record Version(
     return origin != null;
   }
 
+  /**
+   * Whether it is a takedown whose receipt does not say erased. The external version rises to an
+   * odd number as the receipt is closed, and to an even one if that is ever taken back.
+   */
+  public boolean hasOpenReceipt() {
+    return takenDown && external % 2 == 0;
+  }
+
+  /** Whether it is a takedown whose receipt says erased. */
+  public boolean hasClosedReceipt() {
+    return takenDown && !hasOpenReceipt();
+  }
+
   /** Whether it is known to be a write that built on no other, and was not stored again since. */
   public boolean isPlain() {
     return origin == null || (isByBallot() && origin.compareRounds(stamp) == 0);

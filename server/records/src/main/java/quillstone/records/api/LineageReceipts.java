@@ -26,7 +26,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionEntry;
-import quillstone.records.erasure.ClearedShards;
+import quillstone.records.lineage.ClearedShards;
 
 /**
  * Makes receipts speak for their whole lineage. A stored one says erased for good of the members
@@ -196,6 +196,6 @@ public record LineageReceipts(
   }
 
   private static boolean saysErased(Change change) {
-    return change.version().takenDown() && change.version().external() >= Receipt.ERASED_VERSION;
+    return change.version().hasClosedReceipt();
   }
 }

@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.StringHelper;
-import quillstone.api.document.Receipt;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.store.ShardStore;
@@ -151,6 +150,6 @@ record OpenTakedowns(
   }
 
   private static boolean isOpen(Head head) {
-    return head.version().external() < Receipt.ERASED_VERSION;
+    return !head.version().hasClosedReceipt();
   }
 }

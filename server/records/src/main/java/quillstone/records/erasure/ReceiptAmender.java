@@ -29,6 +29,7 @@ import quillstone.model.document.Write;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Standby;
+import quillstone.records.lineage.ClearedShards;
 import quillstone.records.lineage.StandbyLinks;
 
 /**
@@ -250,12 +251,12 @@ final class ReceiptAmender {
                         .filter(
                             outcome ->
                                 outcome instanceof Outcome.Written done
-                                    && done.head().version().external() >= Receipt.ERASED_VERSION)
+                                    && done.head().version().hasClosedReceipt())
                         .count(),
             loop);
   }
 
   private static boolean saysErased(Change takedown) {
-    return takedown.version().external() >= Receipt.ERASED_VERSION;
+    return takedown.version().hasClosedReceipt();
   }
 }

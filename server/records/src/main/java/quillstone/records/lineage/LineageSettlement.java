@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,11 +14,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
@@ -34,10 +36,10 @@ import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
 
 /**
- * Settles one lineage: it fences the members, gives each the others' takedowns, and tells the
- * controllers. It also tells them which joined members have brought a standby nothing, and leaves
- * the others to a {@link StandbySupply}. It repeats a step that fails, until the members have
- * changed. Owned by the loop.
+ * Settles one lineage: it fences the members, gives each the others' takedowns, has the receipts
+ * speak for its {@link DepartingMembers}, and tells the controllers. It also tells them which
+ * joined members have brought a standby nothing, and leaves the others to a {@link StandbySupply}.
+ * It repeats a step that fails, until the members have changed. Owned by the loop.
  */
 final class LineageSettlement {
   private static final long WRITE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -50,6 +52,7 @@ final class LineageSettlement {
   private final List<CollectionEntry> heirs;
   private final List<Standby> standbys;
   private final PersistentSteps steps;
+  private final DepartingMembers departing;
 
   /** Whether it must supply the standbys itself, as controllers of 0.6 take for granted. */
   private final boolean supplies;
@@ -67,6 +70,7 @@ final class LineageSettlement {
     this.revision = catalog.revisionOf(lineage);
     this.members = catalog.membersOf(lineage);
     this.heirs = catalog.heirsOf(lineage);
+    this.departing = new DepartingMembers(members, ClearedShards.knownIn(catalog));
     this.standbys = catalog.offsite().standbysOf(lineage);
   }
 
@@ -84,6 +88,10 @@ final class LineageSettlement {
           && (!heirs.equals(List.of(source)) || concernsAStandby(source))) {
         steps.addLast(listing(source, new Key(source.id(), "")));
       }
+    }
+    if (departing.mayConcernReceipts()
+        && means.orders().client().state().featureVersion() >= FeatureVersion.REOPENED_RECEIPTS) {
+      heirs.forEach(heir -> steps.addLast(reviewing(heir, new Key(heir.id(), ""))));
     }
     for (Standby standby : standbys) {
       var none = new TreeSet<>(standby.joined().keySet());
@@ -147,12 +155,61 @@ final class LineageSettlement {
         .apply(requireNonNullElse(means.catalog().ownerOf(member.id()), member));
   }
 
+  private CompletableFuture<Page> takedownsOf(CollectionEntry member, Key after) {
+    return means
+        .listings()
+        .page(Selection.TAKEDOWNS, after, member.id() + member.spec().shardCount());
+  }
+
+  private Step<Page> reviewing(CollectionEntry heir, Key after) {
+    return new Step<>(
+        () -> takedownsOf(heir, after),
+        _ -> true,
+        page -> {
+          Key next = page.next();
+          if (next != null) {
+            steps.addFirst(reviewing(heir, next));
+          }
+          departing.inDoubt(page.changes()).stream()
+              .map(each -> each.key().id())
+              .gather(Gatherers.windowFixed(TAKEDOWNS_PER_WRITE))
+              .forEach(ids -> steps.addFirst(new Step<>(() -> amend(heir, ids), done -> done)));
+        });
+  }
+
+  /** Gives whether the heir's receipts of these ids now speak for the deleted members. */
+  private CompletableFuture<Boolean> amend(CollectionEntry heir, List<String> ids) {
+    var reads =
+        members.stream()
+            .map(each -> documentsOf(each).getWithoutSources(ids, WRITE_NANOS))
+            .toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            _ -> {
+              var writes = new ArrayList<Write>();
+              for (int place = 0; place < ids.size(); place++) {
+                var held = new HashMap<Integer, Change>();
+                for (int i = 0; i < members.size(); i++) {
+                  if (!(reads.get(i).join().get(place) instanceof Outcome.Found(Change change))) {
+                    return CompletableFuture.completedFuture(false);
+                  }
+                  held.put(members.get(i).id(), change);
+                }
+                Stream.ofNullable(departing.amendmentOf(heir, held)).forEach(writes::add);
+              }
+              return write(heir, writes);
+            });
+  }
+
+  private CompletableFuture<Boolean> write(CollectionEntry heir, List<Write> writes) {
+    return documentsOf(heir)
+        .write(writes, WRITE_NANOS)
+        .thenApply(outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance));
+  }
+
   private Step<Page> listing(CollectionEntry source, Key after) {
     return new Step<>(
-        () ->
-            means
-                .listings()
-                .page(Selection.TAKEDOWNS, after, source.id() + source.spec().shardCount()),
+        () -> takedownsOf(source, after),
         _ -> true,
         page -> {
           anyTakedown |= !page.changes().isEmpty();
@@ -194,43 +251,48 @@ final class LineageSettlement {
   }
 
   private void planCopies(List<Change> takedowns, CollectionEntry source, CollectionEntry heir) {
-    boolean mayHaveText = heir.isOpen() || hasForerunnerApartFrom(source, heir);
+    ShardSet forerunners = forerunnersApartFrom(source, heir);
     for (int from = 0; from < takedowns.size(); from += TAKEDOWNS_PER_WRITE) {
       List<Write> writes =
           takedowns.stream()
               .skip(from)
               .limit(TAKEDOWNS_PER_WRITE)
-              .map(change -> copyOf(change, mayHaveText))
+              .map(change -> copyOf(change, source, heir, forerunners))
               .toList();
-      steps.addFirst(
-          new Step<>(
-              () -> documentsOf(heir).write(writes, WRITE_NANOS),
-              outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance)));
+      steps.addFirst(new Step<>(() -> write(heir, writes), done -> done));
     }
   }
 
   /**
-   * Whether some disk may have a deleted collection of the heir's name, for which the source's
-   * receipts may not speak.
+   * The shards of deleted collections of the heir's name that some disk may have, and for which the
+   * source's receipts speak only if they name them.
    */
-  private boolean hasForerunnerApartFrom(CollectionEntry source, CollectionEntry heir) {
+  private ShardSet forerunnersApartFrom(CollectionEntry source, CollectionEntry heir) {
     List<String> names =
         Stream.concat(Stream.of(heir.name()), heir.aliases().keySet().stream()).toList();
-    return (!heir.isKeeper()
-            && members.stream()
-                .anyMatch(
-                    each ->
-                        each.isClosing() && !each.equals(source) && names.contains(each.name())))
-        || means.catalog().remains().stream()
-            .map(Remains::names)
-            .anyMatch(its -> !its.contains(source.name()) && !Collections.disjoint(its, names));
+    List<CollectionEntry> closing =
+        members.stream()
+            .filter(each -> each.isClosing() && !each.equals(source))
+            .filter(each -> !heir.isKeeper() && names.contains(each.name()))
+            .toList();
+    List<Remains> dropped =
+        means.catalog().remains().stream()
+            .filter(each -> !each.names().contains(source.name()))
+            .filter(each -> !Collections.disjoint(each.names(), names))
+            .toList();
+    return ShardSet.unionOf(closing, CollectionEntry::shards)
+        .union(ShardSet.unionOf(dropped, Remains::shards));
   }
 
   /** A receipt that says erased holds for a collection that has never had the text too. */
-  private static Write copyOf(Change takedown, boolean mayHaveText) {
-    String id = takedown.key().id();
-    return mayHaveText
-        ? LineageDocuments.reopened(id, takedown.body())
-        : Receipt.parse(takedown.body()).takedown(id);
+  private Write copyOf(
+      Change takedown, CollectionEntry source, CollectionEntry heir, ShardSet forerunners) {
+    if (!heir.isOpen() && takedown.version().hasClosedReceipt()) {
+      ShardSet cleared = ClearedShards.stillKnown(takedown, source, departing.known());
+      if (cleared.containsAll(forerunners)) {
+        return ClearedShards.copying(takedown, cleared.union(heir.shards()));
+      }
+    }
+    return LineageDocuments.reopened(takedown.key().id(), takedown.body());
   }
 }

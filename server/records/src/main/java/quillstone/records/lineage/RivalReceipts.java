@@ -22,10 +22,10 @@ import quillstone.model.schema.CollectionEntry;
  *
  * <p>The <em>term</em> of an open receipt is the view of the last change of members before it
  * began. Its rivals are those of the same term, in the members of that time. One of an earlier
- * term, or one that says erased, may have been acknowledged apart, and is left alone, as are its
- * copies. A rival gives way to the earliest of those, or if there is none, to the earliest rival.
- * It was not acknowledged, since an answer waits until nothing is left to replace. A later join
- * changes none of this, so coordinators that have and have not heard of it decide alike.
+ * term, or one that has ever said erased, may have been acknowledged apart, and is left alone, as
+ * are its copies. A rival gives way to the earliest of those, or if there is none, to the earliest
+ * rival. It was not acknowledged, since an answer waits until nothing is left to replace. A later
+ * join changes none of this, so coordinators that have and have not heard of it decide alike.
  */
 final class RivalReceipts {
   private static final Comparator<Change> EARLIEST_FIRST =
@@ -65,7 +65,7 @@ final class RivalReceipts {
         continue;
       }
       Change own = requireNonNull(held.get(member.id()));
-      boolean open = Receipt.isOpen(own.version());
+      boolean open = own.version().external() == 0;
       if (!open && next != null) {
         return Map.of(); // It may have been of a later term.
       }

@@ -13,7 +13,7 @@ public enum Listing {
     return switch (this) {
       case ALL -> true;
       case TAKEDOWNS -> version.takenDown();
-      case OPEN_TAKEDOWNS -> version.takenDown() && version.external() == 0;
+      case OPEN_TAKEDOWNS -> version.hasOpenReceipt();
     };
   }
 }

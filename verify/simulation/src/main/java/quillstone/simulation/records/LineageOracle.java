@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import quillstone.api.document.Receipt;
 import quillstone.model.cluster.Role;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -155,7 +154,7 @@ final class LineageOracle {
   }
 
   private static boolean saysErased(Change change) {
-    return change.version().takenDown() && change.version().external() >= Receipt.ERASED_VERSION;
+    return change.version().hasClosedReceipt();
   }
 
   private void requireGone(String name, Change change) {

@@ -190,7 +190,7 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public CompletableFuture<List<Head>> openTakedowns(int shard, String afterId, int limit) {
-    return scan(shard, afterId, limit, c -> c.version().takenDown() && c.version().external() == 0);
+    return scan(shard, afterId, limit, c -> c.version().hasOpenReceipt());
   }
 
   @Override

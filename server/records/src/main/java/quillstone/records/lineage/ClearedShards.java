@@ -1,4 +1,4 @@
-package quillstone.records.erasure;
+package quillstone.records.lineage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -33,7 +33,7 @@ public final class ClearedShards {
   private ClearedShards() {}
 
   /** What a receipt speaks for if it is closed under this state, or null if it need not say. */
-  static @Nullable ShardSet in(ClusterState state, int lineage) {
+  public static @Nullable ShardSet in(ClusterState state, int lineage) {
     CollectionCatalog catalog = state.catalog();
     return catalog.revisionOf(lineage) == 0
         ? null
@@ -62,7 +62,38 @@ public final class ClearedShards {
   }
 
   /** The write that puts a closed receipt in the place of the one that a member holds. */
-  static Write replacing(Change held, Receipt closed, @Nullable ShardSet cleared) {
+  public static Write replacing(Change held, Receipt closed, @Nullable ShardSet cleared) {
+    long version = held.version().external() + (held.version().hasClosedReceipt() ? 2 : 1);
+    return closing(held.key().id(), version, closed, cleared);
+  }
+
+  /** The write that takes back a member's closed receipt, which the next erasure closes again. */
+  static Write reopening(Change closed) {
+    Write open = LineageDocuments.reopened(closed.key().id(), closed.body());
+    return new Write(Action.TAKEDOWN, open.id(), closed.version().external() + 1, open.body());
+  }
+
+  /** The first write of a closed receipt, to a collection that has never had the text. */
+  static Write copying(Change closed, ShardSet cleared) {
+    return closing(
+        closed.key().id(), Receipt.ERASED_VERSION, Receipt.parse(closed.body()), cleared);
+  }
+
+  /**
+   * What a member's closed receipt speaks for, without the shards that the catalog has forgotten.
+   * So its copies do not grow with each index that has come and gone.
+   */
+  static ShardSet stillKnown(Change closed, CollectionEntry member, ShardSet known) {
+    return of(closed).intersect(known).union(member.shards());
+  }
+
+  /** The shards of the collections, and of the deleted ones that some disk may have. */
+  static ShardSet knownIn(CollectionCatalog catalog) {
+    return catalog.shards().union(ShardSet.unionOf(catalog.remains(), Remains::shards));
+  }
+
+  private static Write closing(
+      String id, long version, Receipt closed, @Nullable ShardSet cleared) {
     ObjectNode json = closed.toJson();
     if (cleared != null) {
       ArrayNode ranges = json.putArray(FIELD);
@@ -71,8 +102,7 @@ public final class ClearedShards {
       }
     }
     try {
-      long version = Math.max(Receipt.ERASED_VERSION, held.version().external() + 1);
-      return new Write(Action.TAKEDOWN, held.key().id(), version, JSON.writeValueAsBytes(json));
+      return new Write(Action.TAKEDOWN, id, version, JSON.writeValueAsBytes(json));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
