@@ -32,9 +32,11 @@ class AllowedOriginsTest {
   void onlyANamedSiteSeesAnswersAndErrors() throws IOException {
     served.server.showAnswersTo(() -> parse("http://b.test:3000, " + SITE));
 
-    assertThat(from(SITE, "OPTIONS /_msearch").headers())
+    String asked = "Access-Control-Request-Headers: content-type, Quillstone-Same-Origin,*,x-own";
+
+    assertThat(served.client.call("OPTIONS /_msearch", "", "Origin: " + SITE, asked).headers())
         .containsEntry(GRANT, SITE)
-        .containsEntry("access-control-allow-headers", "authorization,*")
+        .containsEntry("access-control-allow-headers", "authorization,content-type,x-own")
         .doesNotContainKey("access-control-allow-credentials");
     assertThat(from(SITE, SEARCH).headers()).containsEntry(GRANT, SITE);
     assertThat(from(SITE, SEARCH + "?unknown=1").headers()).containsEntry(GRANT, SITE);

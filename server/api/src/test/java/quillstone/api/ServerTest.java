@@ -22,7 +22,6 @@ import quillstone.http.HttpServer.Settings;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Action;
-import quillstone.testkit.KnownBug;
 
 class ServerTest {
   private static final byte[] NO_BODY = new byte[0];
@@ -281,17 +280,23 @@ class ServerTest {
       String line = "POST /archive/_takedown/1";
       assertThat(served.client.call(line, "", "Origin: http://a.test").status()).isEqualTo(403);
       assertThat(served.client.call(line, "", "Sec-Fetch-Site: same-site").status()).isEqualTo(403);
+      for (String claim : List.of("X-Forwarded-Host: a.test", "Sec-Fetch-Site: cross-site")) {
+        assertThat(served.client.call(line, "", "Origin: http://a.test", claim).status())
+            .isEqualTo(403);
+      }
       assertThat(served.client.call(line, "", "Origin: http://localhost").status()).isEqualTo(200);
     }
   }
 
   @Test
-  @KnownBug("the-console-behind-the-manuals-proxy-cannot-take-down-over-http")
   void theConsoleCanBehindAProxyOverPlainHttp() throws IOException {
     try (var served = Served.ready()) {
       var reply =
           served.client.call(
-              "POST /archive/_takedown/1", "", "Origin: http://a.test", "X-Forwarded-Host: a.test");
+              "POST /archive/_takedown/1",
+              "",
+              "Origin: http://a.test",
+              "Quillstone-Same-Origin: 1");
 
       assertThat(reply.status()).isEqualTo(200);
     }

@@ -40,7 +40,8 @@ async function exchange(path, body, patienceMs) {
   const response = await fetch(ROOT + path, {
     method: body ? "POST" : "GET",
     body: typeof body === "object" ? JSON.stringify(body) : body,
-    headers: { "Content-Type": "application/json", ...(key && { Authorization: `ApiKey ${key}` }) },
+    // No page of another origin may send the second, so it holds behind a proxy that replaces the host.
+    headers: { "Content-Type": "application/json", "Quillstone-Same-Origin": "1", ...(key && { Authorization: `ApiKey ${key}` }) },
     credentials: "omit",
     cache: "no-store",
     signal: AbortSignal.timeout(patienceMs),
@@ -50,13 +51,27 @@ async function exchange(path, body, patienceMs) {
 
 const foreign = (status) => new Error(`a proxy answered in the server's place, with status ${status}`);
 
-/** A whole number that JavaScript would round stays as it was spelled. */
-const unrounded = (_, value, context) =>
-  Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
+/** A document's numbers stay as they were spelled, and so does any whole number that JavaScript would round. */
+function keepingSpellings() {
+  const spellings = new WeakMap();
+  const spelled = (holder) => {
+    for (const [name, value] of Object.entries(typeof holder === "object" && holder || {})) {
+      holder[name] = spellings.get(holder)?.get(name) ?? spelled(value);
+    }
+    return holder;
+  };
+  return function (name, value, context) {
+    if (typeof value === "number") {
+      spellings.set(this, (spellings.get(this) ?? new Map()).set(name, context?.source));
+      return Number.isInteger(value) && !Number.isSafeInteger(value) ? context?.source ?? value : value;
+    }
+    return name === "_source" ? spelled(value) : value;
+  };
+}
 
 function parse(text, status) {
   try {
-    return JSON.parse(text, unrounded) ?? {};
+    return JSON.parse(text, keepingSpellings()) ?? {};
   } catch {
     throw foreign(status);
   }

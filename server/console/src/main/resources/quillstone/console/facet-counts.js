@@ -3,7 +3,7 @@
 import { isDate } from "./fields.js";
 import { chosenIn } from "./filters.js";
 import { filteredQuery } from "./query.js";
-import { spansIn } from "./years.js";
+import { boundsOf, rangeOf, spansIn } from "./years.js";
 
 const FACETS_IN_A_REQUEST = 16;
 
@@ -24,17 +24,30 @@ export async function countFacets(facets, send) {
 async function count(facets, query, send) {
   try {
     const { aggregations, coverage } = await send({ query, size: 0, aggs: { ...facets.map(aggregation) } });
-    return facets.map((facet, i) => {
+    return await Promise.all(facets.map((facet, i) => {
       const { buckets } = aggregations[i];
       const values = isDate(facet.field) ? spansIn(buckets, chosenIn(facet.field.path)[0])
         : buckets.map((bucket) => ({ value: bucket.key_as_string ?? bucket.key, count: bucket.doc_count }));
-      return { facet, values: values.slice(0, facet.size), more: values.length > facet.size, partial: coverage.partial };
-    });
+      const counts = { facet, values: values.slice(0, facet.size), more: values.length > facet.size, partial: coverage.partial };
+      return withDecadesCounted(counts, query, send).catch((failure) => ({ facet, failure }));
+    }));
   } catch (failure) {
     return failure.status === 400 && facets.length > 1
       ? (await Promise.all(facets.map((facet) => count([facet], query, send)))).flat()
       : facets.map((facet) => ({ facet, failure }));
   }
+}
+
+/** Counts each by the very filter that choosing it would set. */
+async function withDecadesCounted(counts, query, send) {
+  const spans = counts.values.filter(({ value, count }) => count === undefined && boundsOf(value)).map(({ value }) => value);
+  if (spans.length === 0) {
+    return counts;
+  }
+  const filters = Object.fromEntries(spans.map((span) => [span, { range: { [counts.facet.field.path]: rangeOf(span) } }]));
+  const { aggregations, coverage } = await send({ query, size: 0, aggs: { decades: { filters: { filters } } } });
+  const values = counts.values.map(({ value, count }) => ({ value, count: count ?? aggregations.decades.buckets[value]?.doc_count }));
+  return { ...counts, values, partial: counts.partial || coverage.partial };
 }
 
 function aggregation({ field, size, containing }) {

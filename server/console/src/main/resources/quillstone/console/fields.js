@@ -11,7 +11,8 @@ export function describeFields(indices) {
   const byIndex = new Map(Object.entries(indices).map(([name, { mappings }]) => [name, fieldsIn(mappings.properties, "")]));
   const byPath = Map.groupBy([...byIndex.values()].flat().filter(({ indexed }) => indexed), ({ path }) => path);
   const fields = [...byPath.values()].map((alike) => alike.at(-1));
-  const facets = fields.filter((field) => isFacet(field) && byPath.get(field.path).every(({ type }) => type === field.type));
+  const indexes = [...byIndex.values()].map((own) => new Map(own.map((field) => [field.path, field])));
+  const facets = fields.filter((field) => isFacet(field) && indexes.every((own) => isCountedIn(own, field)));
   const titles = new Map([...byIndex].map(([name, own]) => [name, titleOf(own)]));
   return {
     fields,
@@ -22,6 +23,12 @@ export function describeFields(indices) {
     titles: [...new Set(titles.values())],
     titleIn: (index) => titles.get(index) ?? [...titles.values()][0],
   };
+}
+
+/** An index that maps the field's source otherwise would be missing from its counts, and hidden by its filter. */
+function isCountedIn(fieldsByPath, { path, type, source }) {
+  const own = fieldsByPath.get(path);
+  return own ? own.indexed && own.type === type : !fieldsByPath.has(source);
 }
 
 function titleOf(fields) {

@@ -28,13 +28,17 @@ export function rangeOf(span) {
   return { ...(from && { gte: start(Number(from)) }), ...(to && { lt: start(Number(to) + 1) }), format: "epoch_millis" };
 }
 
-/** A histogram's years, or its decades if those are many, the latest first. None reaches out of the span `within`. */
+/**
+ * A histogram's years, or its decades if those are many, the latest first. None reaches out of the span `within`.
+ * One of several years has no `count`, since a document may have a date in each.
+ */
 export function spansIn(buckets, within = "") {
-  const [least, most] = boundsOf(within) ?? [];
-  const width = buckets.length > MOST_YEARS_LISTED ? 10 : 1;
-  const first = ({ key }) => Math.floor(new Date(key).getUTCFullYear() / width) * width;
-  return [...Map.groupBy(buckets.toReversed(), first)].map(([from, years]) => ({
-    value: spanOf(Math.max(from, least || -Infinity), Math.min(from + width - 1, most || Infinity)),
-    count: years.reduce((sum, year) => sum + year.doc_count, 0),
+  const [least, most] = (boundsOf(within) ?? ["", ""]).map((bound, i) => (bound ? Number(bound) : [-Infinity, Infinity][i]));
+  const years = buckets.map(({ key, doc_count: count }) => ({ year: new Date(key).getUTCFullYear(), count }))
+    .filter(({ year }) => least <= year && year <= most);
+  const width = years.length > MOST_YEARS_LISTED ? 10 : 1;
+  return [...Map.groupBy(years.toReversed(), ({ year }) => Math.floor(year / width) * width)].map(([from, own]) => ({
+    value: spanOf(Math.max(from, least), Math.min(from + width - 1, most)),
+    count: own.length === 1 ? own[0].count : undefined,
   }));
 }

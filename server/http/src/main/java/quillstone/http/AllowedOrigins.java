@@ -6,7 +6,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ public record AllowedOrigins(List<String> origins) {
   public static final String SETTING = "http.cors.allow-origin";
 
   static final AllowedOrigins NONE = new AllowedOrigins(List.of());
+
+  /** A header that shows a page to be of this origin, since no other is allowed to send it. */
+  static final String OWN_PAGE = "quillstone-same-origin";
 
   private static final String ANY = "*";
   private static final Pattern ORIGIN = Pattern.compile("[a-z][a-z0-9+.-]*://[a-z0-9_.:\\[\\]-]+");
@@ -54,9 +59,19 @@ public record AllowedOrigins(List<String> origins) {
     if (head.method().equals(HttpMethod.OPTIONS)) {
       grant
           .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET,HEAD,POST,DELETE")
-          .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization,*")
+          .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, allowedHeaders(head))
           .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_HOLDS_SECONDS);
     }
     return grant;
+  }
+
+  /** Never a wildcard, which a browser would remember for any header. */
+  private static String allowedHeaders(HttpRequest head) {
+    String asked = head.headers().get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS, "");
+    return Stream.concat(Stream.of("authorization"), Stream.of(asked.split(",")))
+        .map(name -> name.strip().toLowerCase(Locale.ROOT))
+        .filter(name -> !name.isEmpty() && !name.equals(ANY) && !name.equals(OWN_PAGE))
+        .distinct()
+        .collect(Collectors.joining(","));
   }
 }

@@ -175,13 +175,18 @@ final class HeadCheck {
         || host.equalsIgnoreCase("localhost");
   }
 
-  /** Any page that a user visits can make the browser POST to a loopback port. */
+  /**
+   * Any page that a user visits can make the browser POST to a loopback port. Over plain HTTP a
+   * browser names only the page's origin, and a proxy may have replaced the host.
+   */
   private static boolean fromAnotherSite(HttpHeaders headers) {
     String site = headers.get("sec-fetch-site");
     if (site != null) {
       return !site.equals("same-origin") && !site.equals("none");
     }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
-    return origin != null && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST));
+    return origin != null
+        && !headers.contains(AllowedOrigins.OWN_PAGE)
+        && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST));
   }
 }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** The console's numbers and counts are those of the documents. */
 class ConsoleFiguresTest extends InBrowser {
@@ -31,20 +30,18 @@ class ConsoleFiguresTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("the-console-shows-a-number-as-another")
   void aNumberKeepsItsSpelling() {
     calls.ok(
         "PUT /dockets",
         "{'mappings':{'properties':{'title':{'type':'text'},'docket':{'type':'keyword'}}}}");
-    calls.ok("PUT /dockets/_doc/1", "{'title':'Jarndyce','docket':2019.10}");
+    calls.ok("PUT /dockets/_doc/1", "{'title':'Jarndyce','docket':[2019.10,1e3,100.00]}");
 
     open("dockets", 1);
 
-    assertThat(text("#hits")).contains("2019.10");
+    assertThat(text("#hits")).contains("2019.10", "1e3", "100.00");
   }
 
   @Test
-  @KnownBug("the-consoles-facets-count-wrongly")
   void aDecadeCountsADocumentOnce() {
     calls.ok("PUT /cases", "{'mappings':{'properties':{'heard':{'type':'date'}}}}");
     calls.ok("PUT /cases/_doc/long", "{'heard':['1991-03-01','1992-03-01']}");
@@ -55,21 +52,36 @@ class ConsoleFiguresTest extends InBrowser {
     open("cases", 13);
 
     assertThat(countOf("1990–1999")).isEqualTo("1");
+    assertThat(countOf("2000–2009")).isEqualTo("10");
   }
 
   @Test
-  @KnownBug("the-consoles-facets-count-wrongly")
-  void aFacetCountsEveryIndexOfAnAlias() {
+  void noYearIsListedOutsideTheChosenSpan() {
+    calls.ok("PUT /appeals", "{'mappings':{'properties':{'heard':{'type':'date_nanos'}}}}");
+    calls.ok("PUT /appeals/_doc/1", "{'heard':['1980-03-01','1995-03-01']}");
+    calls.ok("PUT /appeals/_doc/2", "{'heard':'1981-03-01'}");
+    open("appeals", 2);
+
+    facet("1995").click();
+    awaitFound(1);
+
+    assertThat(texts("nav .values button span:first-child")).containsExactly("1995");
+  }
+
+  @Test
+  void aFacetCountsEveryIndexOfAnAliasOrIsNotOffered() {
     calls.ok("PUT /old", "{'aliases':{'courts':{}}}");
     calls.ok(
         "PUT /recent",
         "{'aliases':{'courts':{}},'mappings':{'properties':{'court':{'type':'keyword'}}}}");
-    calls.ok("PUT /old/_doc/a", "{'court':'tax'}");
-    calls.ok("PUT /recent/_doc/b", "{'court':'tax'}");
+    calls.ok("PUT /old/_doc/a", "{'court':'tax','state':'open'}");
+    calls.ok("PUT /old/_doc/b", "{'court':'tax','state':'open'}");
+    calls.ok("PUT /recent/_doc/c", "{'court':'tax','state':'open'}");
 
-    open("courts", 2);
+    open("courts", 3);
 
-    assertThat(countOf("tax")).isEqualTo("2");
+    assertThat(countOf("open")).isEqualTo("3");
+    assertThat(texts("nav .values button span:first-child")).containsExactly("open");
   }
 
   private static void open(String index, int hits) {
