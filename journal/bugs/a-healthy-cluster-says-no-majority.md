@@ -8,8 +8,8 @@ Case: `proxy-pages-and-false-503`. A lead from testers, models, shown by the dev
 
 **Fix.** The reason holds only while the operation waits for a survey's majority or for the controllers, and has done so for 100 ms. Otherwise it gets 429.
 
-**Cost.** A request with less than about 110 ms gets 429 even if the majority is really gone, and so does a read that loses it after the survey. Both are refusals. Replicas that are too busy to answer a survey for 100 ms still look like absent ones.
+That still took replicas for absent that were too busy to answer a survey for 100 ms. So a replica now counts as present if any reply of its own has come in the last 500 ms, even a late one, unless it has said that it cannot serve the shard.
+
+**Cost.** A request with less than about 110 ms gets 429 even if the majority is really gone. So does one that ends within 500 ms of the loss, and a read that loses the majority after the survey. All are refusals. A replica that says nothing at all for 500 ms cannot be told from an absent one.
 
 **Test.** `SlowAnswersTest`.
-
-**Still open.** `norIsOneWhoseReplicasAllAnswerAfterItsTimeout` shows those slow replicas, and is expected to fail.

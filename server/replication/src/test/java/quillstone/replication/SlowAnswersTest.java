@@ -16,7 +16,6 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Protocol.Traffic;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 
 /** All three replicas are in reach, and time runs out all the same. */
@@ -31,7 +30,6 @@ class SlowAnswersTest {
   }
 
   @Test
-  @KnownBug("a-healthy-cluster-says-no-majority")
   void norIsOneWhoseReplicasAllAnswerAfterItsTimeout() {
     trio.mustWrite(put("d", "x"));
     trio.world.fabric().setLatency(Delay.fixed(150 * MILLIS));
@@ -39,6 +37,26 @@ class SlowAnswersTest {
     var outcomes = trio.world.await(trio.documents.write(List.of(put("d", "y")), 250 * MILLIS));
 
     assertThat(((Outcome.Refused) outcomes.getFirst()).reason()).isEqualTo(Reason.OVERLOADED);
+  }
+
+  @Test
+  void norIsAnyOfARowOfThemUntilTwoReplicasFallSilent() {
+    trio.mustWrite(put("d", "x"));
+    trio.world.fabric().setLatency(Delay.fixed(200 * MILLIS));
+    for (int i = 0; i < 20; i++) {
+      assertThat(refusalOfARead()).isEqualTo(Reason.OVERLOADED);
+    }
+
+    trio.machine(Trio.B).crash();
+    trio.machine(Trio.C).crash();
+    trio.world.runFor(1000 * MILLIS);
+
+    assertThat(refusalOfARead()).isEqualTo(Reason.NO_MAJORITY);
+  }
+
+  private Reason refusalOfARead() {
+    var outcomes = trio.world.await(trio.documents.get(List.of("d"), 250 * MILLIS));
+    return ((Outcome.Refused) outcomes.getFirst()).reason();
   }
 
   @Test

@@ -60,6 +60,10 @@ final class Operation {
 
   private Reason obstacle = Reason.OVERLOADED;
   private long silentSinceNanos;
+
+  /** The round whose majority it awaits, or null if that is the controllers'. */
+  private @Nullable VersionRound awaitedRound;
+
   private int versionRounds;
   private int versionRoundsWhenAwaited;
   private long copiedInView;
@@ -173,7 +177,8 @@ final class Operation {
   Reason obstacle() {
     boolean unproven =
         obstacle == Reason.NO_MAJORITY
-            && deadline().nowNanos() - silentSinceNanos < LEAST_SILENCE_NANOS;
+            && (deadline().nowNanos() - silentSinceNanos < LEAST_SILENCE_NANOS
+                || (awaitedRound != null && awaitedRound.isOnlySlow()));
     return unproven ? Reason.OVERLOADED : obstacle;
   }
 
@@ -295,16 +300,17 @@ final class Operation {
     return !done;
   }
 
-  void beginVersionRound() {
+  void beginVersionRound(VersionRound round) {
     versionRounds++;
     // One that begins this late, behind others of its id, may simply run out of time.
     if (versionRounds > 1 || !deadline().hasSpent(LATE_START)) {
-      awaitMajority();
+      awaitMajority(round);
     }
   }
 
-  /** It now waits for a majority, of the replicas or of the controllers. */
-  void awaitMajority() {
+  /** It now waits for a majority of this round's replicas, or with none of the controllers. */
+  void awaitMajority(@Nullable VersionRound round) {
+    awaitedRound = round;
     if (obstacle != Reason.NO_MAJORITY) {
       obstacle = Reason.NO_MAJORITY;
       silentSinceNanos = deadline().nowNanos();
@@ -328,6 +334,7 @@ final class Operation {
   /** Names the reason to give if time runs out now. */
   void blockedBy(Reason reason) {
     obstacle = reason;
+    awaitedRound = null;
   }
 
   /**

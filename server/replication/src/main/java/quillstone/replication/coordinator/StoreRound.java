@@ -317,7 +317,7 @@ final class StoreRound implements Exchanges.Listener {
 
   private void mark(NodeId missing) {
     marking = true;
-    batch.items().forEach(item -> item.operation.awaitMajority());
+    batch.items().forEach(item -> item.operation.awaitMajority(null));
     var first = stored.firstEntry();
     var second = stored.lastEntry();
     var mark =

@@ -75,7 +75,7 @@ final class VersionRound {
   void start() {
     for (int i = 0; i < keys.size(); i++) {
       waiting.add(i);
-      batch.items().get(i).beginVersionRound();
+      batch.items().get(i).beginVersionRound(this);
     }
     boolean onlyReads =
         intent == Intent.READ && batch.items().stream().noneMatch(Operation::hasProposer);
@@ -91,6 +91,16 @@ final class VersionRound {
     ask(
         new Request.ReadVersions(intent, keys, clock, claims, ages, existenceClaims),
         (from, reply) -> versionsRead(from, (VersionsRead) reply));
+  }
+
+  /** Whether a majority is answering other requests, and has not said that it cannot serve. */
+  boolean isOnlySlow() {
+    return batch.group().members().stream()
+            .filter(quorums.exchanges::hasHeardLately)
+            .filter(node -> obstacles.get(node) != Obstacle.NOT_READY)
+            .filter(node -> obstacles.get(node) != Obstacle.OTHER_VIEW)
+            .count()
+        >= MAJORITY;
   }
 
   private List<Request.Claim> claims() {

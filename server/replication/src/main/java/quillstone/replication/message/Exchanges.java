@@ -3,6 +3,7 @@ package quillstone.replication.message;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ public final class Exchanges {
   private static final long HEAVY_PATIENCE_NANOS = MILLISECONDS.toNanos(400);
   private static final long DECLINED_PATIENCE_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** A node that has sent nothing for this long is taken to be out of reach, and not just slow. */
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(500);
 
   /** Hears of one exchange. */
   public interface Listener {
@@ -45,6 +49,10 @@ public final class Exchanges {
   private final Ports<Call> ports;
   private final Placement placement;
   private final Map<Long, Exchange> open = new LinkedHashMap<>();
+
+  /** When each node's last reply came, even one that was too late for its exchange. */
+  private final Map<NodeId, Long> heardNanos = new HashMap<>();
+
   private long nextId;
   private long checkedRevision;
 
@@ -94,6 +102,11 @@ public final class Exchanges {
     return open.size();
   }
 
+  public boolean hasHeardLately(NodeId node) {
+    Long heard = heardNanos.get(node);
+    return heard != null && loop.nanos() - heard < SILENCE_NANOS;
+  }
+
   /** Ends the exchanges whose view is over. */
   public void endOldViews() {
     if (checkedRevision == placement.groups().revision()) {
@@ -110,6 +123,7 @@ public final class Exchanges {
   }
 
   private void receive(NodeId from, Return message) {
+    heardNanos.put(from, loop.nanos());
     Exchange exchange = open.get(message.id());
     if (exchange == null || !exchange.awaited.contains(from)) {
       return;
