@@ -8,8 +8,6 @@
 
 Of the same tester's other leads, `word~1` with a decomposed accent and the unfolded `stop_words` of `more_like_this` were real, and are fixed. With `analyze_wildcard`, `war the*` finds "war" here and in OpenSearch's `query_string`, but nothing in its `simple_query_string`: that stays too. A connector's operand may lie between the words of another, which is what the manual's "words of its own" allows.
 
+With `stop` after the synonyms, `of car` with a minimum of 2 found "car" here and nothing there. The first guess was that the stop word counts. It does not: Lucene builds a Boolean query for any choice among synonyms that is not at the first position, and a minimum applies to that. `car of` finds "car".
+
 **Test.** `QueryTermsTest`.
-
-**Left.** With `stop` after the synonyms, `of car` with a minimum of 2 finds "car" here and nothing there.
-
-**Still open.** `aStopWordAfterSynonymsCountsTowardsTheMinimumAsInOpenSearch` shows that, and is expected to fail.

@@ -3,10 +3,10 @@ package quillstone.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quillstone.testkit.KnownBug;
 
 /** The terms that queries look for are spelled as their field's are. */
 class QueryTermsTest {
@@ -141,7 +141,6 @@ class QueryTermsTest {
   }
 
   @Test
-  @KnownBug("a-word-with-synonyms-is-loosened-unlike-opensearch")
   void aStopWordAfterSynonymsCountsTowardsTheMinimumAsInOpenSearch() throws IOException {
     try (var index =
         new MappedIndex(
@@ -151,6 +150,10 @@ class QueryTermsTest {
             "car")) {
       assertThat(index.hits("{'match':{'f':{'query':'of car','minimum_should_match':2}}}"))
           .isEmpty();
+      for (String found :
+          List.of("'of car','minimum_should_match':1", "'car of','minimum_should_match':2")) {
+        assertThat(index.hits("{'match':{'f':{'query':" + found + "}}}")).containsExactly(0);
+      }
     }
   }
 

@@ -35,6 +35,9 @@ class WidenedExclusionsTest {
         "{'bool':{'must_not':{'multi_match':{'query':'trust, will'}}}}",
         "{'bool':{'must_not':{'query_string':{'query':'will trust deed'}}}}",
         "{'query_string':{'query':'smith -(will trust)'}}",
+        "{'query_string':{'query':'smith -will-trust'}}",
+        "{'simple_query_string':{'query':'smith -trust&will'}}",
+        "{'bool':{'must_not':{'match':{'body':'bank-of-america'}}}}",
         "{'query_string':{'query':'smith NOT body:(trust will deed)^2'}}",
         "{'query_string':{'query':'smith -will*','analyze_wildcard':true}}"
       })
@@ -53,6 +56,9 @@ class WidenedExclusionsTest {
         "{'query_string':{'query':'smith -(bank of america)','default_operator':'and'}}",
         "{'bool':{'must_not':{'match':{'body':{'query':'bank of america','operator':'and'}}}}}",
         "{'bool':{'must_not':{'match_phrase':{'body':'bank of america'}}}}",
+        "{'query_string':{'query':'smith -will-trust','default_operator':'and'}}",
+        "{'search_box':{'query':'smith -will-trust'}}",
+        "{'bool':{'must_not':{'match':{'body':'u.s.a. cross-claim in_re'}}}}",
         "{'bool':{'must_not':{'match':{'body':'smith & jones'}}}}"
       })
   void anyOtherStopWordIsIdle(String query) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,7 +57,10 @@ record Fields(
 
   private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
 
+  private static final int MOST_COMPARED_TERMS = 4096;
+
   private static final Pattern BETWEEN_WORDS = Pattern.compile("(?U)[\\s,;/|]+");
+  private static final Pattern PIECE = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}\\p{M}'’]*+");
 
   private Fields(FieldExpansion expansion, Map<Field, Float> boosts, Leniency leniency) {
     this(expansion, boosts, leniency, /* isPart= */ false);
@@ -141,7 +145,32 @@ record Fields(
         .splitAsStream(text)
         .filter(TypedWord::hasLetterOrDigit)
         .distinct()
-        .forEach(word -> checkNoneIsBlind(word, /* quoted= */ false));
+        .forEach(this::checkAlternative);
+  }
+
+  /** An analyzer may cut it further, as at the hyphen of {@code will-trust}. */
+  private void checkAlternative(String word) {
+    checkNoneIsBlind(word, /* quoted= */ false);
+    for (String piece : PIECE.matcher(word).results().map(MatchResult::group).distinct().toList()) {
+      if (!piece.equals(word)) {
+        reportBlind(firstLeftOut(field -> dropsFrom(word, piece, field)), piece);
+      }
+    }
+  }
+
+  private boolean dropsFrom(String word, String piece, Field field) {
+    if (!isBlind(field, piece, /* quoted= */ false)) {
+      return false;
+    }
+    expansion.count(1, word.length());
+    String without = PIECE.matcher(word).replaceAll(it -> it.group().equals(piece) ? " " : "$0");
+    return termsOf(field, word).equals(termsOf(field, without));
+  }
+
+  private static List<String> termsOf(Field field, String text) {
+    return TextQueries.tokens(field, Analyzers.ofQueries(field), text, MOST_COMPARED_TERMS).stream()
+        .map(Analyzers.Token::term)
+        .toList();
   }
 
   private static boolean isBlind(Field field, String text, boolean quoted) {
@@ -151,7 +180,10 @@ record Fields(
   }
 
   private void checkNoneIsBlind(String text, boolean quoted) {
-    Field blind = firstLeftOut(field -> isBlind(field, text, quoted));
+    reportBlind(firstLeftOut(field -> isBlind(field, text, quoted)), text);
+  }
+
+  private void reportBlind(@Nullable Field blind, String text) {
     if (blind != null) {
       expansion
           .dropped()

@@ -165,8 +165,8 @@ final class TextQueries {
 
   /**
    * The words of a {@code match} on a text field. As in OpenSearch, a choice among single synonyms
-   * is neither fuzzy nor a prefix, and one among longer synonyms counts towards a minimum even
-   * alone.
+   * is neither fuzzy nor a prefix, and one among longer synonyms, or after a stop word, counts
+   * towards a minimum even alone.
    *
    * @param near gives what a whole word stands for
    * @param open gives what a term or phrase does whose last word may be unfinished. Null if none
@@ -207,10 +207,14 @@ final class TextQueries {
                 reading -> matching(field, reading, asPhrases(field), near, isOpen ? open : null)));
       }
     }
-    if (parts.size() == 1 && !all && TermGraph.isLong(parts.getFirst())) {
+    if (parts.size() == 1 && !all && isCountedAlone(parts.getFirst())) {
       return new Query.Bool(List.of(), clauses, List.of(), List.of(), 0);
     }
     return clauses.isEmpty() ? null : Queries.joined(clauses, all);
+  }
+
+  private static boolean isCountedAlone(List<Token> part) {
+    return TermGraph.isLong(part) || (part.size() > 1 && part.getFirst().position() > 0);
   }
 
   private Query matching(
