@@ -27,7 +27,7 @@ A delete is a compare-and-set. A takedown cannot be: it outranks every version a
 | **Check the version in the takedown's own version round** | Chosen. One that has stood still for 2 s is not sent. |
 
 So a write that was acknowledged before that round spares the document, and one that overlaps the takedown may lose.
-A document that matches at 16 looks in a row, and is rewritten during each, is taken down with no condition. Otherwise a busy writer could keep a court's order from it.
+At first a document that matched at 16 looks in a row, and was rewritten during each, was taken down with no condition, so that no busy writer could keep a court's order from it. That could take down a version that did not match, and [has been replaced](bugs/a-job-takes-a-busy-document-to-match.md).
 
 ## Cost
 
@@ -47,4 +47,4 @@ The spread of the second row is unexplained. In its quick run most of the time w
 
 ## Details of the behaviour
 
-A job that is sent again succeeds only when two replicas of each shard have what earlier tries left. It begins no write after a 409. The controllers have half of its `timeout` to confirm the names, or it gets 503. A takedown by query checks a changed document again up to 16 times, and wins over a write that overlaps it. Conflicts and `noops` do not count towards `max_docs`, `dry_run` shows the same documents, and such a job runs on one thread. A coordinator runs 32 previews at once. Results never quote a document.
+A job that is sent again succeeds only when two replicas of each shard have what earlier tries left. It begins no write after a 409. The controllers have half of its `timeout` to confirm the names, or it gets 503. A takedown by query checks a changed document again up to 500 times, and wins over a write that overlaps it. Conflicts and `noops` do not count towards `max_docs`, `dry_run` shows the same documents, and such a job runs on one thread. A coordinator runs 32 previews at once. Results never quote a document.

@@ -10,4 +10,4 @@
 
 **Test.** `UnsettledMatchesTest`.
 
-**Cost.** Each batch's search fetches its hits' revisions. A document that is written again during each of 16 looks, and found by each, is still taken to match.
+**Cost.** Each batch's search fetches its hits' revisions.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -249,6 +250,46 @@ class AliasFiltersTest {
     assertThat(reply.text()).contains("[held]", "_update_by_query");
     calls.ok("POST /" + index + "/_update_by_query", body);
     assertThat(calls.ok(job, body).path("total").asInt()).isZero();
+  }
+
+  @Test
+  void aDryRunLooksAtEveryMatchForSuchAField() {
+    calls.ok("PUT /many-late", "{'mappings': {'dynamic': false}}");
+    calls.ok(
+        "POST /many-late/_bulk",
+        IntStream.range(0, 10_000)
+            .mapToObj("{'index': {'_id': '%d'}}\n{}\n"::formatted)
+            .collect(Collectors.joining()));
+    calls.ok("PUT /many-late/_doc/last", "{'held': true}");
+    calls.ok("PUT /many-late/_mapping", "{'properties': {'held': {'type': 'boolean'}}}");
+    String preview = "POST /many-late/_delete_by_query?q=-held:true&dry_run=true";
+
+    assertThat(calls.send(preview, "").text()).contains("[last] is left alone");
+    assertThat(calls.ok(preview + "&max_docs=1500", "").path("total").asInt()).isEqualTo(1500);
+  }
+
+  @Test
+  void jobsAndFiltersHaveTheLimitsOfASearchOnAnalysis() {
+    calls.ok(
+        "PUT /stemmed",
+        """
+        {'settings': {'analysis': {'analyzer': {'whole': {'tokenizer': 'keyword', 'filter': ['porter_stem']}}}},
+         'mappings': {'properties': {'body': {'type': 'text', 'analyzer': 'whole'}}}}""");
+    calls.ok("PUT /stemmed-copy", "");
+    String query = "{'match': {'body': '" + "y".repeat(2000) + "'}}";
+    String body = "{'query': " + query + "}";
+
+    assertThat(
+            List.of(
+                calls.send("POST /stemmed/_search", body),
+                calls.send("POST /stemmed/_delete_by_query", body),
+                calls.send("POST /stemmed/_takedown_by_query?dry_run=true", body),
+                calls.send(
+                    "POST /_reindex",
+                    "{'source': {'index': 'stemmed', 'query': %s}, 'dest': {'index': 'stemmed-copy'}}"
+                        .formatted(query)),
+                calls.send("PUT /stemmed/_alias/stems", "{'filter': " + query + "}")))
+        .allSatisfy(reply -> assertThat(reply.text()).contains("cannot stem"));
   }
 
   @Test

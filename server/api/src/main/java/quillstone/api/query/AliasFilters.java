@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.Rescans;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Alias;
@@ -44,10 +45,11 @@ public final class AliasFilters {
   }
 
   private static Query read(Mapping mapping, String filter, long nowMillis) {
-    return filter.isEmpty()
-        ? Queries.ALL
-        : limit(
-            Queries.ALL, new QueryParser(mapping, nowMillis).filterOf(filter), /* secret= */ false);
+    if (filter.isEmpty()) {
+      return Queries.ALL;
+    }
+    Query read = Rescans.charged(() -> new QueryParser(mapping, nowMillis).filterOf(filter));
+    return limit(Queries.ALL, read, /* secret= */ false);
   }
 
   /**

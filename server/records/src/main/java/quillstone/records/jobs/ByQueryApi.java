@@ -79,6 +79,7 @@ public record ByQueryApi(
     Caller caller = request.caller();
     List<Matches> all =
         Matches.in(
+            request,
             IndexBinding.all(indices, names, now -> now.toChange(selection, caller)),
             queryOf(url, body, action).compose(options::chosenOver));
     body.finish();
@@ -86,7 +87,8 @@ public record ByQueryApi(
       long maxDocs = options.limits().maxDocs();
       int size =
           (int) Math.min(maxDocs, url.count("dry_run_size", DryRun.USUAL_SIZE, DryRun.MAX_SIZE));
-      return completedFuture(jobs.preview(size, new DryRun(all, action, size, maxDocs)::answer));
+      var dryRun = new DryRun(all, action, size, maxDocs, () -> !request.sender().hasHungUp());
+      return completedFuture(jobs.preview(size, dryRun::answer));
     }
     return jobs.start(
         "indices:data/write/" + verb + "/byquery",

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import quillstone.api.document.Timeouts;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.document.Action;
@@ -18,8 +20,9 @@ import quillstone.model.document.Outcome;
  * Shows what a job by query would change, or gives the refusal that it would meet. It blocks.
  *
  * @param size how many ids it lists
+ * @param awaited whether its client still waits
  */
-record DryRun(List<Matches> all, Action action, int size, long maxDocs) {
+record DryRun(List<Matches> all, Action action, int size, long maxDocs, BooleanSupplier awaited) {
   static final int USUAL_SIZE = 100;
   static final int MAX_SIZE = 10_000;
 
@@ -30,23 +33,37 @@ record DryRun(List<Matches> all, Action action, int size, long maxDocs) {
 
   Response answer() {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("dry_run", true);
-    ArrayNode shown =
-        json.put("total", Math.min(maxDocs, all.stream().mapToLong(Matches::count).sum()))
-            .putArray("hits");
+    ArrayNode shown = json.put("total", 0).putArray("hits");
+    long left = maxDocs;
     for (Matches matches : all) {
       matches
           .first(size - shown.size())
           .forEach(id -> shown.addObject().put("_index", matches.index().name()).put("_id", id));
       if (action != Action.PUT && matches.lateExclusions().mayRefuseAny()) {
-        requireNoneLeftAlone(matches);
+        requireNoneLeftAlone(matches, left);
       }
+      left -= Math.min(left, matches.count());
     }
-    return LocalJobs.respond(200, json);
+    return LocalJobs.respond(200, json.put("total", maxDocs - left));
   }
 
-  /** It looks at all the matches that a dry run can list. */
-  private void requireNoneLeftAlone(Matches matches) {
-    List<String> ids = matches.first((int) Math.min(maxDocs, MAX_SIZE));
+  /** It looks at the first so many matches, as the job would. */
+  private void requireNoneLeftAlone(Matches matches, long most) {
+    String after = null;
+    for (long left = most; left > 0; left -= HEADS_AT_ONCE) {
+      if (!awaited.getAsBoolean()) {
+        throw Timeouts.abandoned();
+      }
+      List<String> ids = matches.next((int) Math.min(left, HEADS_AT_ONCE), after);
+      requireNoneLeftAlone(matches, ids);
+      if (ids.size() < HEADS_AT_ONCE) {
+        return;
+      }
+      after = ids.getLast();
+    }
+  }
+
+  private static void requireNoneLeftAlone(Matches matches, List<String> ids) {
     LateExclusions late = matches.lateExclusions();
     var suspects = new ArrayList<String>();
     read(

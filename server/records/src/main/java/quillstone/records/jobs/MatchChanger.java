@@ -24,7 +24,8 @@ import quillstone.model.document.WriteTerms;
  * Deletes, takes down or indexes again one batch of the documents that a walk has found. It blocks.
  *
  * <p>Invariant: a write takes effect only on a version that matches. It is read before the search,
- * and must be unchanged after it.
+ * and must be unchanged after it. Once a takedown has lost to another write, it asks only that the
+ * version which the search has found be unchanged, which leaves a busy writer the least time.
  */
 final class MatchChanger {
   /**
@@ -32,6 +33,9 @@ final class MatchChanger {
    * still for this long is not sent, and is checked again.
    */
   private static final long STALE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A takedown that loses to so many writes, with no pause between, gives the document up. */
+  static final int MAX_LOOKS = 500;
 
   private final Matches matches;
   private final JobProgress job;
@@ -69,18 +73,26 @@ final class MatchChanger {
               ids, index.documents().getWithoutSources(ids, retries.leftNanos()), obstacles);
       act(index, read, obstacles);
     }
+    if (!obstacles.isEmpty() && obstacles.values().stream().allMatch(MatchChanger::isConflict)) {
+      retries.progressed(); // A pause would not stop the writer.
+    }
     return obstacles;
   }
 
+  private static boolean isConflict(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        && refused.reason() == Outcome.Reason.VERSION_CONFLICT;
+  }
+
   private void act(Index readAt, Map<String, Change> all, Map<String, Outcome> obstacles) {
-    Map<String, Boolean> found = matches.among(all.values());
+    Map<String, Condition.Unchanged> found = matches.among(all.values());
     Set<String> matching = found.keySet();
     Index index = matches.after(readAt);
     Map<String, Change> read = withoutUnsettled(index, all, found, obstacles);
     // Indexing a document again changes no source, and is what clears a suspect.
     Map<String, Change> cleared =
         action == Action.PUT ? read : cleared(index, read, matching, obstacles);
-    send(index, writesFor(index, cleared, matching), obstacles);
+    send(index, writesFor(index, cleared, found), obstacles);
   }
 
   /**
@@ -90,12 +102,13 @@ final class MatchChanger {
   private Map<String, Change> withoutUnsettled(
       Index index,
       Map<String, Change> read,
-      Map<String, Boolean> found,
+      Map<String, Condition.Unchanged> found,
       Map<String, Outcome> obstacles) {
     List<String> doubtful =
         read.values().stream()
-            .filter(it -> it.action() == Action.PUT && !found.getOrDefault(it.key().id(), true))
+            .filter(it -> it.action() == Action.PUT && Matches.differs(it, found))
             .map(it -> it.key().id())
+            .filter(id -> !looks.containsKey(id))
             .toList();
     if (doubtful.isEmpty()) {
       return read;
@@ -145,21 +158,27 @@ final class MatchChanger {
     return cleared;
   }
 
-  private List<Write> writesFor(Index index, Map<String, Change> read, Set<String> matching) {
+  private List<Write> writesFor(
+      Index index, Map<String, Change> read, Map<String, Condition.Unchanged> found) {
+    LateExclusions late = matches.lateExclusions();
     var writes = new ArrayList<Write>();
     read.forEach(
         (id, held) -> {
           Outcome doubt = inDoubt.get(id);
           // A takedown that is here already may have yet to reach the rest of the lineage.
-          if ((held.action() == Action.PUT && matching.contains(id))
+          if ((held.action() == Action.PUT && found.containsKey(id))
               || (held.action() == Action.TAKEDOWN && action == Action.TAKEDOWN)) {
             try {
               Write routed = write.apply(id, held.body()).withRoutingOf(held);
               Write checked = index.puts().get().check(routed);
+              // What is later than a version that is no suspect is none either.
+              boolean contested =
+                  looks.containsKey(id) && held.action() == Action.PUT && !late.suspects(held);
               writes.add(
-                  looks.getOrDefault(id, 0) < MatchReader.MAX_LOOKS
-                      ? checked.onCondition(Condition.Unchanged.since(held.version()))
-                      : checked);
+                  checked.onCondition(
+                      contested
+                          ? requireNonNull(found.get(id))
+                          : Condition.Unchanged.since(held.version())));
             } catch (ApiException unfit) {
               job.fail(index.name(), id, unfit);
             }
@@ -193,13 +212,24 @@ final class MatchChanger {
         }
       } else if (action == Action.TAKEDOWN) {
         // An edit saves a document from a takedown only if it no longer matches.
-        obstacles.put(id, outcome);
-        looks.merge(id, 1, Integer::sum);
+        if (looks.merge(id, 1, Integer::sum) < MAX_LOOKS) {
+          obstacles.put(id, outcome);
+        } else {
+          job.passOver(index.name(), id, keepsChanging(id));
+        }
       } else {
         job.fail(
             index.name(), id, WriteResult.toldThrough(index, id, WriteResult.errorOf(outcome)));
       }
     }
+  }
+
+  private static ApiException keepsChanging(String id) {
+    return new ApiException(
+        409,
+        "version_conflict_engine_exception",
+        "[%s] was written again each time that it had been seen to match, and is not taken down: take it down by its id, or stop its writer and send this again"
+            .formatted(id));
   }
 
   private WriteTerms terms() {

@@ -9,15 +9,16 @@ import quillstone.api.index.Index;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 
 /** Reads one batch of a walk for a copy, and leaves out the documents that no longer match. */
 public final class MatchReader implements DocumentSource {
   /**
-   * A document that matches at so many looks in a row, and is written again during each, is taken
-   * to match. Otherwise whoever keeps writing it could keep a takedown or a copy from it.
+   * A document that is written again during each of so many looks is judged by the source that was
+   * read. Otherwise whoever keeps writing it could keep a copy from it.
    */
-  static final int MAX_LOOKS = 16;
+  private static final int MAX_LOOKS = 16;
 
   /** About what a document takes apart from its source, with its write. */
   private static final long OVERHEAD_BYTES = 400;
@@ -75,7 +76,7 @@ public final class MatchReader implements DocumentSource {
   /** A version matches if the search has found it, and it is still there afterwards. */
   private Map<String, Change> matching(
       Index index, Map<String, Change> read, Retries retries, Map<String, Outcome> obstacles) {
-    Map<String, Boolean> found =
+    Map<String, Condition.Unchanged> found =
         matches.among(read.values().stream().filter(it -> it.action() == Action.PUT).toList());
     List<String> ids = List.copyOf(found.keySet());
     for (int i = ids.size(); i < read.size(); i++) {
@@ -97,8 +98,12 @@ public final class MatchReader implements DocumentSource {
           boolean rewritten = now.version().writeId() != before.version().writeId();
           if (rewritten
               ? looks.merge(id, 1, Integer::sum) < MAX_LOOKS
-              : !found.getOrDefault(id, false)) {
+              : Matches.differs(before, found)) {
             obstacles.put(id, rewritten ? REWRITTEN : UNSETTLED);
+            return;
+          }
+          if (rewritten && !matches.includes(before)) {
+            job.count(JobProgress.Count.NOOPS);
             return;
           }
           ApiException refusal = late.refusalOf(before);

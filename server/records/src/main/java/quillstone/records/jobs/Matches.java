@@ -1,5 +1,6 @@
 package quillstone.records.jobs;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,12 +11,16 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quillstone.analysis.AnalysisDeadline;
+import quillstone.analysis.Rescans;
 import quillstone.api.index.Index;
 import quillstone.api.query.MappingChange;
 import quillstone.api.query.QueryParser;
 import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
+import quillstone.http.Request;
 import quillstone.model.document.Change;
+import quillstone.model.document.Condition;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
@@ -26,6 +31,8 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Slice;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
+import quillstone.search.HeldDocuments;
+import quillstone.search.account.SearchAccount;
 
 /**
  * The documents of one index that a query matches. The query takes in new fields, and any other
@@ -35,6 +42,7 @@ import quillstone.model.search.Value;
 public final class Matches {
   private static final List<SortKey> BY_ID = List.of(new SortKey(SortKey.ID, false));
   private static final int MAX_SLICES = 8;
+  private static final Duration TIME_TO_START = Duration.ofSeconds(20);
 
   /** About what a match takes while it is worked on, with an id of the usual length. */
   private static final int MATCH_BYTES = 512;
@@ -61,14 +69,19 @@ public final class Matches {
     return new Matches(binding, _ -> new Query.MatchAll());
   }
 
-  /** Reads a query for each index by its own mapping, within the filter of its alias. */
-  public static List<Matches> in(List<IndexBinding> indices, Function<QueryParser, Query> read) {
+  /**
+   * Reads a request's query for each index by its own mapping, within the filter of its alias. Its
+   * analysis has the limits of a search's.
+   */
+  public static List<Matches> in(
+      Request request, List<IndexBinding> indices, Function<QueryParser, Query> read) {
     long nowMillis = System.currentTimeMillis();
     Mapping all = MappingUnions.of(indices.stream().map(IndexBinding::first).toList()).next();
     BiFunction<Index, Mapping, Query> parse =
         (index, mapping) -> {
           try {
-            Query query = read.apply(new QueryParser(mapping, nowMillis).among(all).forJob());
+            QueryParser parser = new QueryParser(mapping, nowMillis).among(all).forJob();
+            Query query = Rescans.charged(() -> read.apply(parser));
             return new QueryParser(mapping, nowMillis).limitedForJob(query, index.filter());
           } catch (ApiException refusal) {
             throw indices.size() == 1
@@ -80,9 +93,23 @@ public final class Matches {
                         .formatted(index.name(), refusal.getMessage()));
           }
         };
-    return indices.stream()
-        .map(binding -> new Matches(binding, mapping -> parse.apply(binding.first(), mapping)))
-        .toList();
+    return AnalysisDeadline.within(
+        () -> requireTime(request),
+        () ->
+            indices.stream()
+                .map(
+                    binding ->
+                        new Matches(binding, mapping -> parse.apply(binding.first(), mapping)))
+                .toList());
+  }
+
+  private static void requireTime(Request request) {
+    long spentNanos = request.clock().nanos() - request.arrivalNanos();
+    if (spentNanos > request.parameters().timeout(TIME_TO_START).toNanos()
+        || request.sender().hasHungUp()) {
+      throw ApiException.overloaded(
+          "the timeout passed while the query was being analyzed: give it a longer [timeout]");
+    }
   }
 
   public IndexBinding binding() {
@@ -109,7 +136,12 @@ public final class Matches {
 
   /** In order of id. */
   public List<String> first(int count) {
-    return page(UnaryOperator.identity(), count, null, null, new Retries());
+    return next(count, null);
+  }
+
+  /** The same, after this id. */
+  List<String> next(int count, @Nullable String after) {
+    return page(UnaryOperator.identity(), count, after, null, new Retries());
   }
 
   static long bytesOf(int matches) {
@@ -117,26 +149,40 @@ public final class Matches {
   }
 
   /**
-   * Those of the versions whose ids match now, each with whether that very version was found. The
-   * one replica that is searched may have another, even one that no majority will ever have.
+   * Those of the documents' ids that match now, each with the version that was found. The one
+   * replica that is searched may have another than was read, even one that no majority will ever
+   * have.
    */
-  Map<String, Boolean> among(Collection<Change> read) {
-    Map<String, Long> seqNos = new LinkedHashMap<>();
-    read.forEach(change -> seqNos.put(change.key().id(), change.version().seqNo()));
-    List<String> ids = List.copyOf(seqNos.keySet());
+  Map<String, Condition.Unchanged> among(Collection<Change> read) {
+    List<String> ids = read.stream().map(change -> change.key().id()).distinct().toList();
     UnaryOperator<Query> both =
         query ->
             new Query.Bool(List.of(), List.of(), List.of(new Query.Ids(ids), query), List.of(), 0);
     Fetch revisions = Fetch.NOTHING.withRevisions(true);
     Function<Query, Search> search =
         query -> new Search(both.apply(query), ids.size(), BY_ID, null, 0, List.of(), revisions);
-    var found = new LinkedHashMap<String, Boolean>();
+    var found = new LinkedHashMap<String, Condition.Unchanged>();
     for (Hit hit : ids.isEmpty() ? List.<Hit>of() : search(search, new Retries()).hits()) {
-      var revision = hit.revision();
-      found.put(
-          hit.id(), revision != null && Objects.equals(seqNos.get(hit.id()), revision.seqNo()));
+      found.put(hit.id(), Objects.requireNonNull(hit.revision()));
     }
     return found;
+  }
+
+  /** Whether the search found the id of what was read, but by another version. */
+  static boolean differs(Change read, Map<String, Condition.Unchanged> found) {
+    Condition.Unchanged seen = found.get(read.key().id());
+    return seen != null && seen.seqNo() != read.version().seqNo();
+  }
+
+  /** Whether this very version matches, by its own source, and as an index would have it. */
+  boolean includes(Change put) {
+    Reading reading = readingFor(binding.current());
+    var source = new LinkedHashMap<>(Map.of(put.key().id(), put.body()));
+    try (var account = SearchAccount.alone()) {
+      return !new HeldDocuments(reading.mapping.asOf(put.version().fields()), source, account)
+          .matches(reading.query, account)
+          .isEmpty();
+    }
   }
 
   /**

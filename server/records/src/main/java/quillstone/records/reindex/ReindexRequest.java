@@ -62,6 +62,7 @@ record ReindexRequest(
     source.finish();
     List<Matches> sources =
         Matches.in(
+            request,
             IndexBinding.all(indices, names, now -> now.toSearch(selection, request.caller())),
             parser ->
                 query == null ? new Query.MatchAll() : options.chosenOver(parser).parse(query));

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.api.index.Indices;
 import quillstone.model.document.Action;
@@ -48,14 +49,7 @@ class UnsettledMatchesTest {
   private final Matches matches =
       Matches.allOf(
           IndexBinding.byIdentity(indices, indices.known().catalog().entries().getFirst()));
-  private final JobProgress job =
-      new JobProgress(
-          new JobProgress.Limits(false, Long.MAX_VALUE, -1),
-          new JobProgress.Means(
-              new JobMandate(Requester.INSIDE, () -> false, () -> 0),
-              List.of(),
-              new PageRoom(1),
-              new PageRoom(1 << 20)));
+  private final JobProgress job = newJob();
 
   @Test
   void aCopyTakesOnlyTheVersionThatWasFound() {
@@ -83,10 +77,23 @@ class UnsettledMatchesTest {
     assertThat(written).isEmpty();
   }
 
+  static JobProgress newJob() {
+    return new JobProgress(
+        new JobProgress.Limits(false, Long.MAX_VALUE, -1),
+        new JobProgress.Means(
+            new JobMandate(Requester.INSIDE, () -> false, () -> 0),
+            List.of(),
+            new PageRoom(1),
+            new PageRoom(1 << 20)));
+  }
+
   private CompletableFuture<Answer> search() {
-    List<Hit> hits = Stream.ofNullable(found.poll()).map(UnsettledMatchesTest::hitOf).toList();
-    return completedFuture(
-        new Answer.Found(Finding.Ranked.of(hits), new Coverage(1, SPEC.shards())));
+    return completedFuture(answerOf(found.poll()));
+  }
+
+  static Answer answerOf(@Nullable Version found) {
+    List<Hit> hits = Stream.ofNullable(found).map(UnsettledMatchesTest::hitOf).toList();
+    return new Answer.Found(Finding.Ranked.of(hits), new Coverage(1, SPEC.shards()));
   }
 
   private static Hit hitOf(Version version) {
