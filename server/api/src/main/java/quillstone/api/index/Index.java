@@ -58,6 +58,11 @@ public record Index(
     return new Index(entry, filter, documents, searches, puts, true);
   }
 
+  /** For a key that may know nothing of its other aliases. */
+  Index withDiscreetPuts() {
+    return new Index(entry, filter, documents, searches, () -> puts.get().discreet(), secret);
+  }
+
   Index limitedTo(String other) {
     return new Index(entry, other, documents, searches, puts, secret);
   }

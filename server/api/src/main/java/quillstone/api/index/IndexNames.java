@@ -289,7 +289,7 @@ public final class IndexNames {
           caller,
           "is limited to some indices, so through a filtered alias it may only search and read");
     }
-    return index;
+    return caller.indices().isEmpty() ? index : index.withDiscreetPuts();
   }
 
   private static Index unshut(Index index) {

@@ -39,6 +39,8 @@ public final class PutValidator {
   private final Mapping mapping;
   private final int countBeforeLate;
   private final FilterReach filters;
+  private final boolean namesAliases;
+  private volatile @Nullable PutValidator discreet;
   private final SourceParser parser;
 
   /** Null unless some field holds saved searches. */
@@ -60,10 +62,11 @@ public final class PutValidator {
 
   /** It refuses a put whose new fields would spoil the filter of one of these aliases. */
   public PutValidator(Mapping mapping, Map<String, Alias> aliases) {
-    this(mapping, new FilterReach(mapping, aliases));
+    this(mapping, new FilterReach(mapping, aliases), /* namesAliases= */ true);
   }
 
-  private PutValidator(Mapping mapping, FilterReach filters) {
+  private PutValidator(Mapping mapping, FilterReach filters, boolean namesAliases) {
+    this.namesAliases = namesAliases;
     this.filters = filters;
     this.mapping = mapping;
     countBeforeLate = LateFields.of(mapping).countBefore(mapping);
@@ -77,6 +80,16 @@ public final class PutValidator {
             ? new UnknownFields(mapping)
             : null;
     earlierParsers = cacheOf(count -> new SourceParser(mapping.asOf(count)));
+  }
+
+  /** One whose refusals name no alias, and quote no filter. */
+  public PutValidator discreet() {
+    PutValidator made = discreet;
+    if (made == null) {
+      made = new PutValidator(mapping, filters, /* namesAliases= */ false);
+      discreet = made;
+    }
+    return made;
   }
 
   /** Whether a write that was checked has fields which the mapping has yet to gain. */
@@ -194,13 +207,13 @@ public final class PutValidator {
               .formatted(properties.fieldNames().next()));
     }
     requireFiltersUnspoilt(properties, extended);
-    return new PutValidator(extended, filters);
+    return new PutValidator(extended, filters, namesAliases);
   }
 
   private PutValidator withoutWatchOn(String name) {
     var others = new HashMap<>(mapping.rules().watched());
     others.remove(name);
-    return new PutValidator(mapping.with(mapping.rules().watching(others)), filters);
+    return new PutValidator(mapping.with(mapping.rules().watching(others)), filters, namesAliases);
   }
 
   /** An index may have thousands of filters, and each document of a bulk other new fields. */
@@ -215,7 +228,15 @@ public final class PutValidator {
       }
     }
     if (!readers.isEmpty() && !harmless.contains(read)) {
-      var _ = AliasFilters.requireUnspoilt(mapping, extended, readers);
+      try {
+        var _ = AliasFilters.requireUnspoilt(mapping, extended, readers);
+      } catch (ApiException refusal) {
+        throw namesAliases
+            ? refusal
+            : ApiException.badRequest(
+                "the new fields %s would not fit the filter of an alias, so have them mapped first"
+                    .formatted(read.propertyStream().map(Map.Entry::getKey).toList()));
+      }
       harmless.add(read);
     }
   }
