@@ -37,7 +37,7 @@ Storing the parsed query would keep a filter's meaning through any change, but n
 | Spell a fuzzy word as a regular expression, which every release runs | By estimate its length grows with the cube of the word's for two edits, and it reads the whole dictionary. Not built. |
 | `Query.Fuzzy`, matched by the walk that expansions use; wildcards for prefixes | Chosen. |
 | Plan again whenever a new field changes the filter | The coordinator may not know of the field yet, and a load that adds fields would starve searches. Not built. |
-| `Query.LaterFields`, which each shard spells out | Chosen. It is added only for the patterns and objects by which a filter excludes, so a `term` filter sends what it did. |
+| `Query.LaterFields`, which each shard spells out | Chosen. It is added only for the patterns and objects by which a filter excludes, so a `term` filter sends what it did. At first it hid every document with such a field. Now the shard [reads the filter again](bugs/a-filtered-alias-leaves-out-a-document-that-gains-a-field.md). |
 
 A job does without `LaterFields`, which could make its walk pass over a match. It searches again for each version that it has read.
 

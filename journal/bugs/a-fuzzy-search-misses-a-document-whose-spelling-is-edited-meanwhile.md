@@ -6,8 +6,8 @@
 
 **Cause.** One round lists the terms that fit, and the ranking pins a later snapshot.
 
-**Fix.** Still open, and only designed. Filters no longer have the gap. A scored word could carry a `Query.Fuzzy` of score 0 beside its list, but that walks each dictionary twice, and still ranks the document wrongly. The exact fix has a shard report a fitting term that the list lacks, and the search expand again.
+**Fix.** Each shard completes the list in the snapshot that it ranks. See [the design](../reads-across-changes.md#lists-of-terms).
 
-**Test.** `PagesTest.aFuzzyWordFindsADocumentThatIsEditedAmongItsSpellings`, a known bug.
+**Tests.** `PagesTest.aFuzzyWordFindsADocumentThatIsEditedAmongItsSpellings`, `HiddenDocumentsTest.aDocumentStaysInViewWhileItGainsSpellingsAndFields`, and `AgainstBruteForceTest`.
 
-**Cost.** None.
+**Cost.** A shard walks its dictionaries once more for such a word. The gap stays until every node is upgraded.

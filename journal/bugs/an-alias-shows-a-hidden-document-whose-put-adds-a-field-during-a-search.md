@@ -10,4 +10,4 @@
 
 **Test.** `HiddenDocumentsTest`
 
-**Cost.** A visible document that gains such a field during a search is left out of that one answer. The gap stays until every node is upgraded.
+**Cost.** The gap stays until every node is upgraded.

@@ -6,8 +6,8 @@
 
 **Cause.** A slice is a run of its index's shards, and an id's shard is its hash modulo their number.
 
-**Fix.** Still open, and only designed. Slices by a hash that ignores the shards would make every slice ask every shard and hash each id, and need a new clause. Nothing ties one export's slices together, so the second cannot be refused. Name the index itself, or share one point in time.
+**Fix.** A slice is the ids whose hash leaves its number modulo `max`. See [the design](../reads-across-changes.md#slices).
 
-**Test.** `PagesTest.slicesFitTogetherOrAreRefusedAcrossASwap`, a known bug.
+**Tests.** `PagesTest.slicesFitTogetherOrAreRefusedAcrossASwap`, and `ExactAnswersTest.aSliceOfIdsAndItsPartsHaveThoseIdsWhateverTheShards`.
 
-**Cost.** None.
+**Cost.** Where `max` does not divide the number of shards, shards hash their ids. Walks that begin before an upgrade from 0.6 has ended keep the old slices, which do not fit those of a walk that begins after it.

@@ -1,13 +1,16 @@
 package quillstone.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -16,6 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.api.RawClient.Reply;
+import quillstone.http.Access;
+import quillstone.http.Caller;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.search.Answer;
@@ -321,6 +326,25 @@ class ExportTest {
     }
 
     assertThat(walked).containsExactlyInAnyOrderElementsOf(IDS);
+  }
+
+  @Test
+  void aLimitedKeyClearsOnlyAListThatWasMadeForItsNames() throws IOException {
+    var reader = new Caller("reader", Set.of(Access.READ, Access.WRITE), List.of("archiv*"));
+    try (var secured = Served.ready(s -> s.secured(null, _ -> reader))) {
+      RawClient own = secured.client;
+      own.call("PUT /archive/_doc/1", "{}");
+      own.call("PUT /archive/_doc/2", "{}");
+      String id = ok(own.call(OPEN, "{'size':1}")).at("/_scroll_id").asText();
+      String bytes = new String(Base64.getUrlDecoder().decode(id), ISO_8859_1);
+      byte[] renamed = bytes.replace("archive", "archiv*").getBytes(ISO_8859_1);
+      String forged = Base64.getUrlEncoder().withoutPadding().encodeToString(renamed);
+
+      assertThat(own.call("DELETE /_search/scroll/" + forged).at("/num_freed").asInt(1)).isZero();
+      assertThat(secured.lists.kept).hasSize(1);
+      assertThat(own.call("DELETE /_search/scroll/" + id).at("/num_freed").asInt()).isOne();
+      assertThat(secured.lists.kept).isEmpty();
+    }
   }
 
   @Test

@@ -172,7 +172,7 @@ final class MemoryArchive implements Documents, Searches {
     if (search.limit() > mostHits) {
       return completedFuture(new Answer.Rejected("the hits are too large"));
     }
-    lastSearch = WIRE.decode(WIRE.encode(search));
+    lastSearch = WIRE.decode(WIRE.encode(search.keptToSlice(collection.shardCount())));
     ShardSet all = ShardSet.range(0, collection.shardCount());
     ShardSet searched = all.minus(missing).minus(search.skipped(all));
     ShardSet covered = searched.union(search.skipped(all));

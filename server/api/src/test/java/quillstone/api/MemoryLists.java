@@ -7,13 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import quillstone.api.search.ScrollLists;
 
 /** The lists of scrolls, in a map. */
 final class MemoryLists implements ScrollLists {
-  private final AtomicInteger tokens = new AtomicInteger();
   final Map<Long, List<Piece>> kept = new ConcurrentHashMap<>();
 
   /** Whether no keeper answers. */
@@ -25,14 +23,14 @@ final class MemoryLists implements ScrollLists {
   }
 
   @Override
-  public CompletableFuture<Handle> keep(Pieces given, long stallNanos) {
+  public CompletableFuture<Handle> keep(long token, Pieces given, long stallNanos) {
     List<Piece> pieces =
         IntStream.range(0, given.count()).mapToObj(n -> given.get(n).join()).toList();
     given.close();
     if (away) {
       return CompletableFuture.failedFuture(ScrollLists.notKept());
     }
-    var list = new Handle(tokens.incrementAndGet(), List.of());
+    var list = new Handle(token, List.of());
     kept.put(list.token(), pieces);
     return completedFuture(list);
   }

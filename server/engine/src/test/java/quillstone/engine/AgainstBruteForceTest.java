@@ -36,6 +36,7 @@ import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
+import quillstone.model.search.Slice;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.search.WordCounts;
@@ -180,6 +181,7 @@ class AgainstBruteForceTest {
           checkSearch(index, corpus.documents(), some, search, random);
         }
         checkListsOfTerms(index, corpus, new SplittableRandom(100L * seed + round));
+        checkLaterTermsAndSlices(index, corpus, new SplittableRandom(100L * seed + round));
       }
     }
   }
@@ -322,6 +324,30 @@ class AgainstBruteForceTest {
       check(index, new Task.Expand(patterns, among), some, in(some, corpus.documents()));
       var named = List.copyOf(ScoredTerms.of(Search.top(filters.plain(), 1, Fetch.NOTHING)));
       check(index, new Task.Expand(patterns, among, named), some, in(some, corpus.documents()));
+    }
+  }
+
+  /** The terms are listed while only half of the documents are there. */
+  private void checkLaterTermsAndSlices(
+      TestIndex index, RandomCorpus corpus, SplittableRandom random) {
+    var queries = new RandomQueries(random, corpus);
+    List<Change> all = List.copyOf(corpus.documents());
+    List<Change> earlier = all.stream().filter(_ -> random.nextBoolean()).toList();
+    Search drafted =
+        queries
+            .search(queries.draft())
+            .within(random.nextBoolean() ? null : Slice.ofIds(random.nextInt(7), 7))
+            .keptToSlice(index.all.size());
+    var resolver =
+        bruteForce.resolver(drafted, bruteForce.statistics(drafted.query(), earlier), earlier);
+    var task = new Task.Rank(resolver.resolve(drafted), resolver.statistics(), 0);
+
+    check(index, task, index.all, all);
+
+    var now = bruteForce.resolver(drafted, Statistics.NONE, all);
+    var fresh = new Task.Rank(now.resolve(drafted.withClosedLists()), Statistics.NONE, 0);
+    if (now.cutTerms() == 0) {
+      assertThat(bruteForce.rank(task, all).total()).isEqualTo(bruteForce.rank(fresh, all).total());
     }
   }
 

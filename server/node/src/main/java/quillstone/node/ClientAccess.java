@@ -25,6 +25,11 @@ record ClientAccess(
   }
 
   @Override
+  public int featureVersion() {
+    return controllers.state().featureVersion();
+  }
+
+  @Override
   public CollectionCatalog catalog() {
     return access.catalog();
   }

@@ -35,7 +35,7 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
   @Override
   public CompletableFuture<Answer> search(Search asked, boolean fresh, long deadlineNanos) {
     int version = controllers.state().featureVersion();
-    Search search = version >= FeatureVersion.WHOLE_FILTERS ? asked : withListedFilter(asked);
+    Search search = version >= FeatureVersion.WHOLE_FILTERS ? asked : withLists(asked);
     if (version >= FeatureVersion.SCROLL_LISTS) {
       return searches.search(search, fresh, deadlineNanos);
     }
@@ -50,9 +50,9 @@ record UpgradingSearches(Searches searches, Mapping mapping, Controllers control
     return searches.search(search.fetching(known), fresh, deadlineNanos);
   }
 
-  /** Its alias's filter as the coordinators of 0.6 send it, which goes by what exists now. */
-  static Search withListedFilter(Search search) {
-    return QueryLeaves.changed(search, UpgradingSearches::listed);
+  /** As the coordinators of 0.6 send it, which go by the terms and fields that exist now. */
+  static Search withLists(Search search) {
+    return QueryLeaves.changed(search, UpgradingSearches::listed).withClosedLists();
   }
 
   private static Query listed(Query leaf) {

@@ -22,7 +22,7 @@ class UpgradingSearchesTest {
     String filter = ("{'bool': {'must_not': " + excluded + "}}").replace('\'', '"');
     Query whole = new QueryParser(Mapping.DEFAULT, 0).limited(new Query.MatchAll(), filter);
 
-    Search listed = UpgradingSearches.withListedFilter(Search.top(whole, 1, Fetch.NOTHING));
+    Search listed = UpgradingSearches.withLists(Search.top(whole, 1, Fetch.NOTHING));
 
     assertThat(whole.toString()).contains("Fuzzy");
     assertThat(listed.query().toString()).doesNotContain("Fuzzy", "LaterFields");

@@ -57,7 +57,8 @@ public final class SearchCoordinator {
       @Override
       public CompletableFuture<Answer> search(
           Search search, boolean freshStatistics, long deadlineNanos) {
-        return batcher.submit(collection, search, freshStatistics, deadlineNanos);
+        return batcher.submit(
+            collection, search.keptToSlice(collection.size()), freshStatistics, deadlineNanos);
       }
 
       @Override

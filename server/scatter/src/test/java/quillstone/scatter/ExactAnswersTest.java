@@ -143,6 +143,27 @@ class ExactAnswersTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
+  void aSliceOfIdsAndItsPartsHaveThoseIdsWhateverTheShards(long seed) {
+    var cluster = clusterOfAnyShape(seed);
+    Search all = Search.top(new Query.MatchAll(), 1000, Fetch.NOTHING);
+    int count = 2 + (int) (seed % 9);
+    var ids = new ArrayList<String>();
+    for (int part = 0; part < 3; part++) {
+      var found = cluster.search(all.within(Slice.ofIds(1, count).part(part, 3)));
+      assertThat(found.coverage().partial()).isFalse();
+      found.ranked().hits().forEach(hit -> ids.add(hit.id()));
+    }
+
+    assertThat(ids)
+        .containsExactlyInAnyOrderElementsOf(
+            cluster.search(all).ranked().hits().stream()
+                .map(Hit::id)
+                .filter(id -> Key.of(id, count).shard() == 1)
+                .toList());
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
   void noShardCountsTwiceUnderLossDuplicationSlowShardsAndPauses(long seed) {
     var cluster = clusterOfAnyShape(seed);
     var world = cluster.world;

@@ -16,6 +16,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
+import quillstone.model.search.TermLists;
 import quillstone.model.store.ShardSearcher.Job;
 import quillstone.search.account.SearchAccount;
 import quillstone.search.account.SearchStoppedException;
@@ -230,22 +231,32 @@ final class JobExecution implements ScheduledWork {
   private SteppedTask task() {
     if (task == null) {
       lease = context.source().lease();
-      Mapping mapping = context.collection().mapping();
+      Task asked = job.task();
+      TermLists lists = TermLists.of(asked);
       task =
-          switch (job.task()) {
-            case Task.Rank rank -> {
-              context.source().countSearches(1, 0);
-              yield new HitSearch(
-                  context, rank, snapshot, shards, account, budget, job.remainingNanos());
-            }
-            case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
-            case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
-            case Task.Expand expand ->
-                new TermExpander(context.collection(), expand, snapshot, shards, account);
-            case Task.Tally tally -> new WordTally(mapping, tally, snapshot, shards);
-          };
+          lists == null
+              ? stepsOf(asked)
+              : new CompletedTask(
+                  new TermExpander(
+                      context.collection(), lists.expansion(), lists, snapshot, shards, account),
+                  found -> stepsOf(lists.completedWith(found)));
     }
     return task;
+  }
+
+  private SteppedTask stepsOf(Task plain) {
+    Mapping mapping = context.collection().mapping();
+    return switch (plain) {
+      case Task.Rank rank -> {
+        context.source().countSearches(1, 0);
+        yield new HitSearch(context, rank, snapshot, shards, account, budget, job.remainingNanos());
+      }
+      case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
+      case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
+      case Task.Expand expand ->
+          new TermExpander(context.collection(), expand, null, snapshot, shards, account);
+      case Task.Tally tally -> new WordTally(mapping, tally, snapshot, shards);
+    };
   }
 
   private void endLease() {

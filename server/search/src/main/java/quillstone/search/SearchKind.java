@@ -114,6 +114,8 @@ record SearchKind(int features, int terms, int shards, int patience) {
             Query.Fuzzy _,
             Query.TermRange _,
             Query.Ranges _,
+            Query.HashedIds _,
+            Query.LaterTerms _,
             Query.Draft _ ->
             add(1, EXPANDS);
       }

@@ -17,6 +17,7 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.model.search.TermLists;
 import quillstone.model.search.WordPattern;
 import quillstone.model.search.WordPattern.Variant;
 import quillstone.search.account.SearchAccount;
@@ -44,6 +45,9 @@ final class TermExpander implements SteppedTask {
   private final Statistics found = new Statistics(new LinkedHashMap<>(), new LinkedHashMap<>());
   private final @Nullable WindowFilter filter;
 
+  /** Unless it is null, only the terms that would complete these are wanted. */
+  private final @Nullable TermLists lists;
+
   /** So many segments count only the filter's matches by now. */
   private int filtered;
 
@@ -56,11 +60,13 @@ final class TermExpander implements SteppedTask {
   TermExpander(
       CollectionSpec collection,
       Task.Expand task,
+      @Nullable TermLists lists,
       Snapshot snapshot,
       ShardSet shards,
       SearchAccount account) {
     this.mapping = collection.mapping();
     this.patterns = task.patterns();
+    this.lists = lists;
     named = requireNonNullElse(task.named(), List.<Query.Term>of()).iterator();
     totalsOfMatches = task.named() != null;
     this.snapshot = snapshot;
@@ -113,11 +119,12 @@ final class TermExpander implements SteppedTask {
   /** False if no term that sorts after it can be among the closest. */
   private boolean offer(WordPattern wanted, TermCursor term) {
     Variant variant = wanted.variant(term.term().utf8ToString());
-    if (Float.isNaN(variant.closeness())) {
+    if (Float.isNaN(variant.closeness()) || (lists != null && lists.has(wanted, variant))) {
       return true;
     }
-    if (closest.size() == wanted.limit()
-        && Variant.CLOSEST_FIRST.compare(variant, closest.lastKey()) > 0) {
+    if ((lists != null && lists.isPastCut(wanted, variant))
+        || (closest.size() == wanted.limit()
+            && Variant.CLOSEST_FIRST.compare(variant, closest.lastKey()) > 0)) {
       return wanted.edits() != WordPattern.PREFIX;
     }
     long holders = segments[segment].count(term.postings());
@@ -151,7 +158,7 @@ final class TermExpander implements SteppedTask {
   }
 
   private void finish(WordPattern wanted, int number) {
-    if (number >= 0) {
+    if (number >= 0 && lists == null) {
       found.fields().computeIfAbsent(wanted.field(), _ -> totals(number));
     }
     closest.forEach(

@@ -2,28 +2,34 @@ package quillstone.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /**
  * For random filters, no change of settings and no concurrent put shows a document that the filter
- * excludes. Shards are slow, so that puts fall between the rounds of a search.
+ * excludes, or hides one that it allows. Shards are slow, so that puts fall between the rounds of a
+ * search.
  */
 class HiddenDocumentsTest {
   private static final int PUTS = 12;
@@ -124,6 +130,68 @@ class HiddenDocumentsTest {
 
     assertThat(reader.ids(alias, search)).containsExactlyInAnyOrder("open", "crowd");
     assertThat(reader.send("GET /" + alias + "/_doc/hidden0", "").status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'fuzzy': {'body': 'jansen'}}",
+        "{'fuzzy': {'body': {'value': 'jansen', 'max_expansions': 1}}}",
+        "{'match_phrase_prefix': {'body': 'victim jans'}}",
+        "{'intervals': {'body': {'fuzzy': {'term': 'jansen'}}}}",
+        "{'span_first': {'end': 2, 'match': {'span_multi': {'match': {'fuzzy': {'body': 'jansen'}}}}}}"
+      })
+  void aDocumentStaysInViewWhileItGainsSpellingsAndFields(String query) {
+    String index = "edited-" + Integer.toHexString(query.hashCode());
+    var admin = new JsonCalls(cluster.http("n1"));
+    var reader = new JsonCalls(cluster.http("n2"));
+    admin.ok("PUT /" + index, "{'settings': {'number_of_shards': 1}}");
+    admin.ok("PUT /" + index + "/_doc/1", "{'body': 'Victim Janse', 'note': 'Plain'}");
+    admin.ok(
+        "PUT /" + index + "/_alias/open-" + index,
+        "{'filter': {'bool': {'must_not': {'multi_match': {'query': 'secret', 'fields': 'note*'}}}}}");
+    var writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int n = 0; n < 26; n++) {
+                String source = "{'body': 'Victim Janse%c', 'note%d': 'Plain'}";
+                admin.ok("PUT /" + index + "/_doc/1", source.formatted('a' + n, n));
+              }
+            });
+
+    String search = "{'query': " + query + ", 'highlight': {'fields': {'body': {}}}}";
+    do {
+      JsonNode found = reader.ok("POST /open-" + index + "/_search?timeout=10s", search);
+      assertThat(found.at("/hits/hits/0/highlight/body/0").asText()).contains("<em>Janse");
+    } while (!writes.isDone());
+    writes.join();
+  }
+
+  /** Nearly every search misses it, and the first that does ends the test. */
+  @Test
+  @KnownBug("a-search-of-all-fields-misses-a-word-that-moves-to-a-new-field")
+  void soDoesOneWhoseWordMovesToANewField() {
+    var admin = new JsonCalls(cluster.http("n1"));
+    var reader = new JsonCalls(cluster.http("n2"));
+    admin.ok("PUT /moving", "{'settings': {'number_of_shards': 1}}");
+    admin.ok("PUT /moving/_doc/1", "{'note': 'Jansen'}");
+    var over = new AtomicBoolean();
+    var writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int n = 0; n < 200 && !over.get(); n++) {
+                admin.ok("PUT /moving/_doc/1", "{'note%d': 'Jansen'}".formatted(n));
+              }
+            });
+    try {
+      while (!writes.isDone()) {
+        JsonNode found = reader.ok("POST /moving/_search?timeout=10s&q=jansen~1", "");
+        assertThat(found.at("/hits/hits")).hasSize(1);
+      }
+    } finally {
+      over.set(true);
+      writes.join();
+    }
   }
 
   /** One visible document has more words near those of the filters than a search would take. */

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** Pages add up to the whole, and a value that an answer gives can be sent back. */
 class PagesTest {
@@ -153,7 +152,6 @@ class PagesTest {
   }
 
   @Test
-  @KnownBug("slices-opened-on-either-side-of-a-swap-miss-and-repeat-documents")
   void slicesFitTogetherOrAreRefusedAcrossASwap() {
     calls.ok("PUT /sliced-1", "{'settings': {'number_of_shards': 2}, 'aliases': {'sliced': {}}}");
     calls.ok("PUT /sliced-2", "{'settings': {'number_of_shards': 3}}");
@@ -179,7 +177,6 @@ class PagesTest {
 
   /** About one search in three misses it, and the first that does ends the test. */
   @Test
-  @KnownBug("a-fuzzy-search-misses-a-document-whose-spelling-is-edited-meanwhile")
   void aFuzzyWordFindsADocumentThatIsEditedAmongItsSpellings() {
     calls.ok("PUT /respelled", "");
     calls.ok("PUT /respelled/_doc/1", "{'body': 'jansea'}");

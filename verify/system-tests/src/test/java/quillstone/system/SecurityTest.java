@@ -46,7 +46,6 @@ import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
 
@@ -232,7 +231,6 @@ class SecurityTest {
   }
 
   @Test
-  @KnownBug("a-key-clears-a-scroll-of-an-index-that-it-may-not-use")
   void aLimitedKeyCannotClearAScrollOfAnotherIndex() throws IOException {
     quillstone("credentials", "--out", credentials, "--key", "passer=read:open-*").expectSuccess();
     try (var admin = client(key("admin"));
@@ -249,6 +247,35 @@ class SecurityTest {
 
       assertThat(cleared.status()).isEqualTo(403);
     }
+  }
+
+  @Test
+  void aLimitedKeyIsNotToldWhoseFilterItsNewFieldWouldSpoil() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "clerk=write:bids").expectSuccess();
+    try (var admin = client(key("admin"));
+        var clerk = client(key("clerk"))) {
+      String bids = "{'aliases': {'merger': {'filter': {'term': {'target': 'zorba'}}}}}";
+      assertThat(admin.send(write("PUT", "/bids", bids)).join().ok()).isTrue();
+      await()
+          .atMost(PATIENCE)
+          .until(() -> clerk.send(write("PUT", "/bids/_doc/1", "{}")).join().ok());
+
+      for (Request put :
+          List.of(
+              write("PUT", "/bids/_doc/2", "{'target': 7}"),
+              write("POST", "/bids/_update/1", "{'doc': {'target': 7}}"),
+              write("POST", "/bids/_bulk", "{'index': {}}\n{'target': 7}\n"))) {
+        assertThat(clerk.send(put).join().json().toString())
+            .contains("[target]")
+            .doesNotContain("merger", "zorba");
+        assertThat(admin.send(put).join().json().toString()).contains("merger");
+      }
+      assertThat(admin.send(write("DELETE", "/bids", "")).join().ok()).isTrue();
+    }
+  }
+
+  private static Request write(String method, String path, String singleQuoted) {
+    return Request.write(method, path, singleQuoted.replace('\'', '"').getBytes(UTF_8));
   }
 
   /** The first two pages of each kind of query that goes by statistics. */

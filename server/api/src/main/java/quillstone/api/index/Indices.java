@@ -77,6 +77,10 @@ public final class Indices {
     return access.isUpgraded();
   }
 
+  public int featureVersion() {
+    return access.featureVersion();
+  }
+
   public Gate gate() {
     return access.gate();
   }

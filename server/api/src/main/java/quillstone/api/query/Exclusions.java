@@ -61,6 +61,8 @@ public final class Exclusions {
       case Query.Draft(QueryDraft.Shown _),
           Query.Ids _,
           Query.LaterFields _,
+          Query.HashedIds _,
+          Query.LaterTerms _,
           Query.MatchAll _,
           Query.MatchNone _ ->
           List.of();

@@ -210,8 +210,7 @@ public final class QueryParser {
     if (filter.isEmpty()) {
       return query;
     }
-    Query whole =
-        WholeFilters.closedToNewFields(usable(filter), context.mapping(), context.expansion());
+    Query whole = WholeFilters.closedToNewFields(usable(filter), filter, context);
     return AliasFilters.limit(query, whole, secret);
   }
 
@@ -225,7 +224,8 @@ public final class QueryParser {
         : AliasFilters.limit(query, usable(filter), /* secret= */ false);
   }
 
-  private Query usable(String filter) {
+  /** Reads an alias's filter, and throws unless it can be used. */
+  Query usable(String filter) {
     Query read = filterOf(filter);
     requireFilterFields();
     AliasFilters.requireIndexed(read, context.mapping());

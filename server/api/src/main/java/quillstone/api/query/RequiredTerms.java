@@ -99,6 +99,8 @@ record RequiredTerms(List<Group> words, @Nullable Group pairs) {
           Query.Regexp _,
           Query.Fuzzy _,
           Query.LaterFields _,
+          Query.HashedIds _,
+          Query.LaterTerms _,
           Query.TermRange _ ->
           ANY;
     };

@@ -86,10 +86,12 @@ final class WholeFilters {
   }
 
   /**
-   * Where it excludes by a pattern or an object, it also excludes the documents that have brought a
-   * new field there. Only a search that runs beside their puts meets one.
+   * Where it excludes by a pattern or an object, it also excludes by the fields that documents have
+   * brought there since. Only a search that runs beside their puts meets one.
    */
-  static Query closedToNewFields(Query filter, Mapping mapping, FieldExpansion read) {
+  static Query closedToNewFields(Query filter, String json, Context context) {
+    Mapping mapping = context.mapping();
+    FieldExpansion read = context.expansion();
     Set<String> excluding = read.openNames().isEmpty() ? Set.of() : Exclusions.of(filter);
     if (excluding.isEmpty()) {
       return filter;
@@ -104,7 +106,9 @@ final class WholeFilters {
     if (patterns.isEmpty()) {
       return filter;
     }
-    Query later = new Query.LaterFields(mapping.added().size(), patterns);
+    // Without a time, searches that repeat are equal, and shards remember their hits.
+    long nowMillis = json.contains("now") ? context.dates().nowMillis() : 0;
+    Query later = new Query.LaterFields(mapping.added().size(), patterns, json, nowMillis);
     return new Query.Bool(List.of(), List.of(), List.of(filter), List.of(later), 0);
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.api.search;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Indices;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Fetch;
@@ -39,6 +41,7 @@ final class MatchLister {
   private final Function<Search, CompletableFuture<Answer>> index;
   private final boolean takesPartials;
   private final Search byId;
+  private final Slice own;
   private final int slices;
   private final Consumer<List<List<Value>>> runs;
   private final AtomicInteger nextSlice = new AtomicInteger();
@@ -70,9 +73,9 @@ final class MatchLister {
                 Stream.concat(Stream.of(sort.getLast()), sort.stream().limit(sort.size() - 1L))
                     .toList());
     // Every node sends a whole round of hits, so in a wide cluster each round asks only a few.
-    int ownShards =
-        Math.ceilDiv(
-            counted.coverage().shardCount(), search.slice() == null ? 1 : search.slice().count());
+    own = requireNonNullElse(search.slice(), Slice.WHOLE);
+    int shards = counted.coverage().shardCount();
+    int ownShards = Math.max(1, own.of(ShardSet.range(0, shards)).size());
     slices = Math.clamp(Math.ceilDiv(counted.ranked().total(), ROUND_HITS), 1, ownShards);
   }
 
@@ -101,9 +104,7 @@ final class MatchLister {
     if (part >= slices || stopped) {
       return completedFuture(null);
     }
-    Slice own = byId.slice() == null ? new Slice(0, 1) : byId.slice();
-    Search slice =
-        slices == 1 ? byId : byId.within(new Slice(own.id() * slices + part, own.count() * slices));
+    Search slice = slices == 1 ? byId : byId.within(own.part(part, slices));
     return listOn(slice.paged(null, ROUND_HITS))
         .thenComposeAsync(_ -> listSlices(), Indices.OFF_LOOP);
   }

@@ -27,7 +27,7 @@ public interface ScrollLists {
         }
 
         @Override
-        public CompletableFuture<Handle> keep(Pieces pieces, long stallNanos) {
+        public CompletableFuture<Handle> keep(long token, Pieces pieces, long stallNanos) {
           pieces.close();
           return CompletableFuture.failedFuture(notKept());
         }
@@ -85,7 +85,7 @@ public interface ScrollLists {
    * It fails with {@link #notKept} if no keeper stores every piece, each within the time. It closes
    * the pieces, perhaps later.
    */
-  CompletableFuture<Handle> keep(Pieces pieces, long stallNanos);
+  CompletableFuture<Handle> keep(long token, Pieces pieces, long stallNanos);
 
   /**
    * Gives at least one id from this place on, and none of the next piece. It fails with {@link

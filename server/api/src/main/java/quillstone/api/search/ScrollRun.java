@@ -3,6 +3,7 @@ package quillstone.api.search;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,8 @@ final class ScrollRun implements Searches {
 
   private static final Answer NEEDS_ROOM =
       new Answer.Overloaded("too many large scrolls are opening: open fewer at once");
+
+  private static final SecureRandom SEEDS = new SecureRandom();
 
   private final SearchPlan plan;
   private final ListEntries entries;
@@ -264,6 +267,7 @@ final class ScrollRun implements Searches {
     }
     int size = (int) runs.size();
     Spool pieces = newSpool();
+    long seed = SEEDS.nextLong();
     return completedFuture(pieces)
         .thenAccept(runs::mergeInto)
         .whenComplete(
@@ -276,11 +280,12 @@ final class ScrollRun implements Searches {
         .thenCompose(
             _ ->
                 lists.keep(
+                    requireNonNull(plan.request().scroll()).index().tokenOf(seed),
                     new SpooledPieces(pieces, pieces.size(), time),
                     afterThirds(2, dueNanos + time.addedNanos()) - nanos.getAsLong()))
         .thenComposeAsync(
             kept ->
-                page(search, new ListPlace(kept, size, 0), dueNanos + time.addedNanos())
+                page(search, new ListPlace(kept, size, 0, seed), dueNanos + time.addedNanos())
                     .thenApply(page -> withCounts(page, counted, listed, size)),
             Indices.OFF_LOOP);
   }

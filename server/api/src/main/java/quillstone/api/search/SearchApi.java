@@ -109,7 +109,10 @@ public final class SearchApi {
                 url.text(ScrollId.PARAMETER) == null
                     ? null
                     : ScrollId.opening(
-                        WalkTarget.of(selection, chosen, request.caller()), url, request.body()));
+                        WalkTarget.of(
+                            selection, chosen, request.caller(), indices.featureVersion()),
+                        url,
+                        request.body()));
     return run(
             new ParsingTurns(request),
             SearchParser.longestTimeout(url, body, policy),

@@ -174,7 +174,8 @@ record SearchParser(
                     .withRevisions(showsRevisions))
             .shownFrom(from)
             .refinedBy(refinement(parser, body, grouping, listed))
-            .within(slice(body, isWalk));
+            .within(
+                slice(body, scroll != null ? scroll.index() : pit == null ? null : pit.index()));
     if (!sorting.scoreCursor().isEmpty() && !parser.isProvisional()) {
       try {
         search = scoredAsBefore(search, sorting.scoreCursor(), url, body, nowMillis, listed);
@@ -297,11 +298,11 @@ record SearchParser(
     return size > 0 && sorting.endsWithId() ? policy.narrowedTo(Partials.WITH_A_HIT) : policy;
   }
 
-  private static @Nullable Slice slice(Options body, boolean isWalk) {
+  private static @Nullable Slice slice(Options body, @Nullable WalkTarget walk) {
     if (body.node("slice") == null) {
       return null;
     }
-    if (!isWalk) {
+    if (walk == null) {
       throw ApiException.badRequest("[slice] needs a [scroll] or a [pit]");
     }
     Options slice = body.object("slice");
@@ -311,7 +312,7 @@ record SearchParser(
     int count = (int) slice.number("max", 0, 2, MAX_SLICES);
     int id = slice.count("id", 0, count - 1);
     slice.finish();
-    return new Slice(id, count);
+    return walk.slicesByIds() ? Slice.ofIds(id, count) : new Slice(id, count);
   }
 
   /** A search that counts every match and returns none. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
@@ -12,6 +13,7 @@ import quillstone.api.index.Indices;
 import quillstone.api.input.Options;
 import quillstone.http.Access;
 import quillstone.http.ApiException;
+import quillstone.http.Caller;
 import quillstone.http.Lane;
 import quillstone.http.Limits;
 import quillstone.http.Parameters;
@@ -21,7 +23,8 @@ import quillstone.http.Route;
 
 /**
  * Opens a point in time, and closes that or a scroll. The cluster keeps nothing for a point in
- * time, so it lists none. Only a scroll's id names its list, so a reader may close it.
+ * time, so it lists none. Only a scroll's id names its list, so a reader of its indices may close
+ * it.
  */
 record WalkApi(Indices indices, ScrollLists lists) {
   private static final int MAX_CLOSED = 10_000;
@@ -39,10 +42,7 @@ record WalkApi(Indices indices, ScrollLists lists) {
             "DELETE",
             "/_search/point_in_time /_search/point_in_time/_all",
             Route.Handler.now(WalkApi::closePits)),
-        route(
-                "DELETE",
-                "/_search/scroll /_search/scroll/{scroll_id}",
-                Route.Handler.now(this::closeScrolls))
+        route("DELETE", "/_search/scroll /_search/scroll/{scroll_id}", this::closeScrolls)
             .taking("scroll_id"));
   }
 
@@ -50,7 +50,7 @@ record WalkApi(Indices indices, ScrollLists lists) {
     return Route.of(method, paths, Access.READ, handler).in(Lane.READS);
   }
 
-  private static Response openPit(Request request, IndexNames names) {
+  private Response openPit(Request request, IndexNames names) {
     Parameters url = request.parameters();
     SearchPolicy.requireEveryShard(url);
     IndexSelection selection = IndexSelection.of(url);
@@ -63,7 +63,9 @@ record WalkApi(Indices indices, ScrollLists lists) {
       Options.parse("point_in_time", request.body()).finish();
     }
     var id =
-        new PitId(WalkTarget.of(selection, chosen, request.caller()), System.currentTimeMillis());
+        new PitId(
+            WalkTarget.of(selection, chosen, request.caller(), indices.featureVersion()),
+            System.currentTimeMillis());
     int shards = chosen.stream().mapToInt(index -> index.spec().shardCount()).sum();
     return Response.json(
         200,
@@ -109,7 +111,7 @@ record WalkApi(Indices indices, ScrollLists lists) {
         });
   }
 
-  private Response closeScrolls(Request request) {
+  private CompletableFuture<Response> closeScrolls(Request request) {
     Options body = Options.parse("clear_scroll", request.body());
     List<String> inBody = body.texts("scroll_id");
     body.finish();
@@ -119,8 +121,36 @@ record WalkApi(Indices indices, ScrollLists lists) {
     }
     List<ScrollId> scrolls =
         ids.stream().filter(id -> !id.equals("_all")).map(ScrollId::parse).toList();
+    Caller caller = request.caller();
+    return caller.indices().isEmpty()
+        ? completedFuture(free(scrolls))
+        : indices.withLatest(
+            names ->
+                completedFuture(
+                    free(scrolls.stream().filter(it -> mayClose(it, names, caller)).toList())));
+  }
+
+  /**
+   * Throws if the key may not use the scroll's names. A list that it cannot show to be of its own
+   * indices, as when their alias has moved, is left to expire.
+   */
+  private static boolean mayClose(ScrollId scroll, IndexNames names, Caller caller) {
+    WalkTarget target = scroll.index();
+    ListPlace place = scroll.place();
+    try {
+      return target.is(names.toSearch(target.selection(), caller))
+          && (place == null || place.list() == null || place.isOf(target));
+    } catch (ApiException refusal) {
+      if (refusal.status() == 403) {
+        throw refusal;
+      }
+      return false;
+    }
+  }
+
+  private Response free(List<ScrollId> scrolls) {
     for (ScrollId scroll : scrolls) {
-      if (scroll.place() instanceof ListPlace(ScrollLists.Handle list, _, _) && list != null) {
+      if (scroll.place() instanceof ListPlace(ScrollLists.Handle list, _, _, _) && list != null) {
         lists.drop(list);
       }
     }

@@ -21,7 +21,8 @@ class SearchParserTest {
   private static final Mapping MAPPING =
       new Mapping(List.of(Mapping.Field.of("release", Mapping.Type.DATE)), 1.2f, 0.75f);
   private static final String RELEASED = "{\"range\":{\"release\":{\"lte\":\"now/y\"}}}";
-  private static final WalkTarget TARGET = new WalkTarget("public", 0, false, false, List.of(), 0);
+  private static final WalkTarget TARGET =
+      new WalkTarget("public", 0, false, false, List.of(), 0, true);
   private static final long FAR_AHEAD = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
 
   @Test

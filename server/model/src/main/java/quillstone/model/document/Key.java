@@ -8,9 +8,12 @@ import org.apache.lucene.util.StringHelper;
 public record Key(int shard, String id) {
   /** Stored data depends on this function: it must never change. */
   public static Key of(String id, int shardCount) {
-    byte[] bytes = id.getBytes(UTF_8);
-    return new Key(
-        Math.floorMod(StringHelper.murmurhash3_x86_32(bytes, 0, bytes.length, 0), shardCount), id);
+    return new Key(Math.floorMod(hashOf(id.getBytes(UTF_8)), shardCount), id);
+  }
+
+  /** Of an id in UTF-8. Its remainder by the number of shards is the id's shard. */
+  public static int hashOf(byte[] id) {
+    return StringHelper.murmurhash3_x86_32(id, 0, id.length, 0);
   }
 
   /** The same id, with this added to its shard's number. */

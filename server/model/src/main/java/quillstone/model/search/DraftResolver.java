@@ -19,6 +19,9 @@ import quillstone.model.search.WordPattern.Variant;
  *
  * <p>Invariant: counts that it is given stay as they are. A later page brings those of the first,
  * and so has the same scores.
+ *
+ * <p>A search is ranked in later snapshots than its terms were found in, so each of its lists of
+ * terms ends in {@link Query.LaterTerms}.
  */
 public final class DraftResolver {
   /** The units in an idf of 1, where statistics hold a sum of those. */
@@ -33,6 +36,11 @@ public final class DraftResolver {
 
   /** Whether a draft at this place in the query is left, though the filter has its like. */
   private boolean defers;
+
+  private boolean opensLists;
+
+  /** What the terms were found among, until a clause carries that. */
+  private @Nullable Query among;
 
   /**
    * Prepares to resolve.
@@ -70,8 +78,13 @@ public final class DraftResolver {
     Query filter = filterIn(drafts);
     List<QueryDraft> first = filter == null ? List.of() : draftsOf(filter);
     return first.isEmpty()
-        ? new Task.Expand(patternsOf(drafts), filter)
+        ? new Task.Expand(patternsOf(drafts).stream().map(DraftResolver::withNext).toList(), filter)
         : new Task.Expand(patternsOf(first), null);
+  }
+
+  /** One term more shows where the list was cut. */
+  private static WordPattern withNext(WordPattern pattern) {
+    return pattern.limitedTo(pattern.limit() + 1);
   }
 
   /**
@@ -161,6 +174,8 @@ public final class DraftResolver {
     Query filter = filterIn(draftsOf(search.query()));
     only = filter == null ? List.of() : draftsOf(filter);
     defers = !only.isEmpty() && keepsSecrets(search);
+    opensLists = only.isEmpty() && !search.closesLists();
+    among = filter;
     return SideQueries.changed(search.matching(resolve(search.query())), this::resolve);
   }
 
@@ -225,10 +240,11 @@ public final class DraftResolver {
 
   private Query anyVariant(WordPattern pattern) {
     var clauses = new ArrayList<Query>();
-    for (Variant variant : variants(pattern)) {
-      var term = new Query.Term(pattern.field(), variant.text());
-      float ratio = statistics.idf(pattern.blended()) / statistics.idf(term);
-      clauses.add(boosted(term, Math.max(0, variant.closeness()) * ratio));
+    List<Variant> variants = variants(pattern);
+    float idf = statistics.idf(pattern.blended());
+    variants.forEach(variant -> clauses.add(TermLists.term(pattern, variant, idf, statistics)));
+    if (opensLists) {
+      clauses.add(later(pattern, null, idf));
     }
     return clauses.size() <= 1
         ? onlyOrNone(clauses)
@@ -237,16 +253,14 @@ public final class DraftResolver {
 
   private Query anyEnding(QueryDraft.OpenPhrase open) {
     Query.Phrase phrase = open.phrase();
-    double before = QueryDraft.termsOf(open).stream().mapToDouble(statistics::idf).sum();
+    List<Variant> variants = variants(open.pattern());
+    double idf =
+        QueryDraft.termsOf(open).stream().mapToDouble(statistics::idf).sum()
+            + statistics.idf(open.pattern().blended());
     var clauses = new ArrayList<Query>();
-    for (Variant variant : variants(open.pattern())) {
-      var terms = new ArrayList<>(phrase.terms());
-      terms.set(terms.size() - 1, variant.text());
-      double ratio =
-          (before + statistics.idf(open.pattern().blended()))
-              / (before + statistics.idf(new Query.Term(phrase.field(), variant.text())));
-      var whole = new Query.Phrase(phrase.field(), terms, phrase.positions(), phrase.slop());
-      clauses.add(boosted(whole, (float) ratio));
+    variants.forEach(variant -> clauses.add(TermLists.phrase(phrase, variant, idf, statistics)));
+    if (opensLists) {
+      clauses.add(later(open.pattern(), phrase, (float) idf));
     }
     return clauses.size() <= 1 ? onlyOrNone(clauses) : new Query.DisMax(clauses, 0);
   }
@@ -266,20 +280,35 @@ public final class DraftResolver {
               / IDF_UNITS;
     }
     idf += idfOfUncounted(ProximityTerms.named(open), statistics, counted);
-    ProximityRule rule = ProximityRule.withExpandedWords(open.rule(), this::listed);
+    ProximityRule rule =
+        opensLists
+            ? ProximityRule.withWords(open.rule(), this::laterWord)
+            : TermLists.spelledOut(open.rule(), this::textsOf);
     return new Query.Proximity(open.field(), rule, open.spans(), open.spans() ? (float) idf : 0);
   }
 
-  private List<Query> listed(WordPattern pattern, List<Query.Term> named) {
-    var others = new ArrayList<>(textsOf(pattern));
-    var choices = new ArrayList<Query>();
-    for (Query.Term term : named) {
-      if (others.remove(term.text())) {
-        choices.add(term);
-      }
-    }
-    choices.add(new Query.Terms(pattern.field(), others));
-    return choices;
+  private Query laterWord(Query word) {
+    return word instanceof Query.Draft(QueryDraft.Variants(WordPattern pattern))
+        ? later(pattern, null, 0)
+        : word;
+  }
+
+  private Query later(WordPattern pattern, Query.@Nullable Phrase phrase, float idf) {
+    List<String> texts =
+        withNext(pattern).choose(found.documentFrequencies().keySet()).stream()
+            .map(Variant::text)
+            .toList();
+    boolean cut = texts.size() > pattern.limit();
+    var later =
+        new Query.LaterTerms(
+            pattern,
+            phrase,
+            cut ? texts.subList(0, pattern.limit()) : texts,
+            cut ? texts.getLast() : null,
+            idf,
+            among);
+    among = null;
+    return later;
   }
 
   /** As in Lucene's spans, a term that no document holds weighs nothing. */
@@ -335,17 +364,13 @@ public final class DraftResolver {
       Statistics.Field totals = statistics.fields().get(term.field());
       long holders = totals == null ? blended : Math.min(blended, totals.documents());
       float ratio = statistics.idf(term.field(), holders) / statistics.idf(term);
-      clauses.add(boosted(term, across.boosts().get(i) * ratio));
+      clauses.add(TermLists.boosted(term, across.boosts().get(i) * ratio));
     }
     return new Query.DisMax(clauses, across.tieBreaker());
   }
 
   private static long count(Statistics counts, Query.Term term) {
     return counts.documentFrequencies().getOrDefault(term, 0L);
-  }
-
-  private static Query boosted(Query query, float boost) {
-    return boost == 1 ? query : new Query.Boost(query, boost);
   }
 
   private static Query onlyOrNone(List<Query> clauses) {

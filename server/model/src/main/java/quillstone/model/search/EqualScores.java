@@ -13,7 +13,8 @@ public final class EqualScores {
         Mapping.Field field = mapping.field(term.field());
         yield field != null && field.type() == Mapping.Type.KEYWORD;
       }
-      case Query.Phrase _, Query.Proximity _, Query.DisMax _, Query.Draft _ -> false;
+      case Query.Phrase _, Query.Proximity _, Query.DisMax _, Query.Draft _, Query.LaterTerms _ ->
+          false;
       case Query.Boost boost -> in(boost.query(), mapping);
       case Query.Bool bool -> bool.should().isEmpty() && inEach(bool.must(), mapping);
       case Query.ConstantScore _,
@@ -23,6 +24,7 @@ public final class EqualScores {
           Query.Regexp _,
           Query.Fuzzy _,
           Query.LaterFields _,
+          Query.HashedIds _,
           Query.Range _,
           Query.Ids _,
           Query.Ranges _,

@@ -62,6 +62,8 @@ final class PlainRewrite {
           Query.Regexp _,
           Query.Fuzzy _,
           Query.LaterFields _,
+          Query.HashedIds _,
+          Query.LaterTerms _,
           Query.Exists _ ->
           leaves.size() < MAX_LEAVES && leaves.add(query) ? query : null;
       case Query.Bool _,

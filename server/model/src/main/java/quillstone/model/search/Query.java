@@ -2,6 +2,7 @@ package quillstone.model.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Key;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
@@ -101,19 +102,56 @@ public sealed interface Query {
   record Fuzzy(WordPattern pattern) implements Query {}
 
   /**
-   * A value in a field that the query's mapping lacked, and whose name fits one of these patterns.
+   * What an alias's filter hides by fields that the query's mapping lacked, and whose names fit one
+   * of these patterns. Each shard reads the filter again, by its own mapping.
    *
-   * @param known how many fields had been added to that mapping
+   * @param known how many fields had been added to the query's mapping
+   * @param nowMillis what {@code now} means in the filter
    */
   @Tag(20)
-  record LaterFields(int known, List<String> patterns) implements Query {
-    /** Those that a shard's mapping has. */
+  record LaterFields(int known, List<String> patterns, String filter, long nowMillis)
+      implements Query {
+    /** The clauses for a shard's mapping, of which any will do. As a rule there is none. */
     public List<Query> in(Mapping mapping) {
-      return mapping.added().stream()
-          .skip(known)
-          .filter(name -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, name)))
-          .<Query>map(Exists::new)
-          .toList();
+      List<Query> values =
+          mapping.added().stream()
+              .skip(known)
+              .filter(name -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, name)))
+              .<Query>map(Exists::new)
+              .toList();
+      if (values.isEmpty()) {
+        return values;
+      }
+      Query shown = FilterReader.Provided.INSTANCE.read(mapping, filter, nowMillis);
+      return List.of(new Bool(List.of(), values, List.of(), List.of(shown), 1));
     }
   }
+
+  /** The ids whose {@linkplain Key#hashOf hash} leaves this remainder. */
+  @Tag(21)
+  record HashedIds(int remainder, int divisor) implements Query {
+    public boolean has(byte[] id) {
+      return Math.floorMod(Key.hashOf(id), divisor) == remainder;
+    }
+  }
+
+  /**
+   * The terms that have come to fit a pattern since its terms were listed. Each shard puts plain
+   * clauses in its place, by {@link TermLists}. As a word of a {@link Proximity} it stands for the
+   * listed terms too.
+   *
+   * @param phrase the one that each term ends, or null if each stands alone
+   * @param next the closest term that the pattern's limit kept out of the list, if any
+   * @param idf what each term or phrase weighs, before its closeness counts
+   * @param among as in {@link Task.Expand}. Only a search's first such clause carries it
+   */
+  @Tag(22)
+  record LaterTerms(
+      WordPattern pattern,
+      @Nullable Phrase phrase,
+      List<String> listed,
+      @Nullable String next,
+      float idf,
+      @Nullable Query among)
+      implements Query {}
 }

@@ -57,6 +57,8 @@ public final class ScoredTerms {
           Query.Regexp _,
           Query.Fuzzy _,
           Query.LaterFields _,
+          Query.HashedIds _,
+          Query.LaterTerms _,
           Query.Terms _,
           Query.Range _,
           Query.TermRange _,

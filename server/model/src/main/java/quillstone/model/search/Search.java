@@ -15,9 +15,10 @@ import quillstone.model.wire.Added;
  * @param statistics what to score on, so that a page has the scores of the page before it; null for
  *     the collection's own. They hold every one of the {@link ScoredTerms}.
  * @param from so many of the best hits will not be shown, and may come without their text
- * @param slice the only shards to search; the others count as covered. Null for all.
+ * @param slice the only documents to search, or null for all. Other shards count as covered.
  * @param refinement null if the hits are simply the best matches
  * @param sharesCount whether some shards may stop counting at {@link #countLimitIn their share}
+ * @param closesLists whether no shard may be sent {@link Query.LaterTerms}
  */
 public record Search(
     Query query,
@@ -31,7 +32,8 @@ public record Search(
     @Added(2) int from,
     @Added(3) @Nullable Slice slice,
     @Added(4) @Nullable Refinement refinement,
-    @Added(20) boolean sharesCount) {
+    @Added(20) boolean sharesCount,
+    @Added(21) boolean closesLists) {
   /** A part counts so many standard deviations past its share, and then some more. */
   private static final int COUNT_DEVIATIONS = 5;
 
@@ -46,7 +48,7 @@ public record Search(
       long countUpTo,
       List<Facet> facets,
       Fetch fetch) {
-    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null, false);
+    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null, false, false);
   }
 
   public Search scoredOn(Statistics given) {
@@ -106,6 +108,17 @@ public record Search(
     return copy.build();
   }
 
+  /** With a query that matches only its slice's documents, in a collection of so many shards. */
+  public Search keptToSlice(int shardCount) {
+    return slice == null ? this : matching(slice.narrow(query, shardCount));
+  }
+
+  public Search withClosedLists() {
+    var copy = new Draft(this);
+    copy.closesLists = true;
+    return copy.build();
+  }
+
   public Search refinedBy(@Nullable Refinement other) {
     var copy = new Draft(this);
     copy.refinement = other;
@@ -153,6 +166,7 @@ public record Search(
     copy.statistics = null;
     copy.from = 0;
     copy.slice = null;
+    copy.closesLists = false;
     return copy;
   }
 
@@ -222,6 +236,7 @@ public record Search(
     @Nullable Slice slice;
     @Nullable Refinement refinement;
     boolean sharesCount;
+    boolean closesLists;
 
     Draft(Search original) {
       query = original.query;
@@ -236,6 +251,7 @@ public record Search(
       slice = original.slice;
       refinement = original.refinement;
       sharesCount = original.sharesCount;
+      closesLists = original.closesLists;
     }
 
     Search build() {
@@ -251,7 +267,8 @@ public record Search(
           from,
           slice,
           refinement,
-          sharesCount);
+          sharesCount,
+          closesLists);
     }
   }
 }

@@ -62,8 +62,11 @@ public final class SearchWeight {
       case Query.Proximity near -> of(near.rule());
       case Query.Term term -> CLAUSE_BYTES + beyondShort(term.text());
       case Query.Regexp pattern -> CLAUSE_BYTES + beyondShort(pattern.pattern());
+      case Query.LaterFields later -> CLAUSE_BYTES + beyondShort(later.filter());
+      case Query.LaterTerms later ->
+          CLAUSE_BYTES + ofValues(later.listed()) + (later.among() == null ? 0 : of(later.among()));
       case Query.Fuzzy _,
-          Query.LaterFields _,
+          Query.HashedIds _,
           Query.Range _,
           Query.TermRange _,
           Query.Wildcard _,

@@ -41,7 +41,8 @@ final class SideQueries {
         search.from(),
         search.slice(),
         refinement == null ? null : refinement.withQueries(change),
-        search.sharesCount());
+        search.sharesCount(),
+        search.closesLists());
   }
 
   private static Facet changed(Facet facet, UnaryOperator<Query> change) {

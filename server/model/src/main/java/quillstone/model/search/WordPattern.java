@@ -30,6 +30,11 @@ public record WordPattern(
     return new WordPattern(field, text, PREFIX, 0, false, limit);
   }
 
+  /** The same pattern, for so many terms. */
+  WordPattern limitedTo(int most) {
+    return new WordPattern(field, text, edits, fixedChars, transposes, most);
+  }
+
   /** What it stands for, if these are all the terms that it may. */
   public List<Variant> choose(Collection<Query.Term> terms) {
     return terms.stream()

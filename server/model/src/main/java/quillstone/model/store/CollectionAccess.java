@@ -2,6 +2,7 @@ package quillstone.model.store;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Documents;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
@@ -44,6 +45,11 @@ public interface CollectionAccess {
    * in them all. It fails with a 503 if that is not known in time.
    */
   CompletableFuture<Void> finishTakedowns(int id, WriteTerms terms);
+
+  /** The cluster's, as far as this node has heard. */
+  default int featureVersion() {
+    return FeatureVersion.LATEST;
+  }
 
   /** False while some node is of {@code 5c2822c0}. */
   default boolean isUpgraded() {

@@ -1,7 +1,6 @@
 package quillstone.records.scrolls;
 
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,7 +33,6 @@ public final class SharedScrollLists implements ScrollLists {
   /** Once one keeper has a list, so long is waited for a second. */
   private static final long SECOND_COPY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final SecureRandom tokens = new SecureRandom();
   private final Loop loop;
   private final Network.Port<Ask> port;
   private final Supplier<List<Member>> members;
@@ -62,9 +60,8 @@ public final class SharedScrollLists implements ScrollLists {
   }
 
   @Override
-  public CompletableFuture<Handle> keep(Pieces pieces, long stallNanos) {
+  public CompletableFuture<Handle> keep(long token, Pieces pieces, long stallNanos) {
     var upload = new Upload(pieces, stallNanos);
-    long token = tokens.nextLong();
     loop.execute(() -> upload.start(new Handle(token, chooseKeepers())));
     return upload.result;
   }

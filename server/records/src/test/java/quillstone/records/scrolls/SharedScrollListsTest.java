@@ -40,6 +40,7 @@ class SharedScrollListsTest {
   private Boot coordinator;
   private ScrollLists lists;
   private int closes;
+  private long tokens;
   private long maxBytes = 1 << 20;
 
   static IntStream seeds() {
@@ -162,7 +163,7 @@ class SharedScrollListsTest {
             closes++;
           }
         };
-    return lists.keep(pieces, TIMEOUT_NANOS);
+    return lists.keep(++tokens, pieces, TIMEOUT_NANOS);
   }
 
   private int statusOfRead(Handle list) {

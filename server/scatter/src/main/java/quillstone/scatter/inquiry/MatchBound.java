@@ -44,7 +44,7 @@ final class MatchBound {
       case Query.DisMax best -> sum(best.clauses(), statistics);
       case Query.Boost boost -> of(boost.query(), statistics);
       case Query.Ids ids -> ids.ids().size();
-      case Query.MatchNone _ -> 0;
+      case Query.MatchNone _, Query.LaterTerms _ -> 0;
       case Query.ConstantScore _,
           Query.Terms _,
           Query.Range _,
@@ -55,6 +55,7 @@ final class MatchBound {
           Query.Regexp _,
           Query.Fuzzy _,
           Query.LaterFields _,
+          Query.HashedIds _,
           Query.Draft _,
           Query.Exists _,
           Query.MatchAll _ ->

@@ -27,6 +27,8 @@ final class QueryShape {
       case Query.Proximity near -> (near.spans() ? "spans(" : "intervals(") + near.field() + ")";
       case Query.Fuzzy fuzzy -> "fuzzy(" + fuzzy.pattern().field() + ")";
       case Query.LaterFields _ -> "later_fields";
+      case Query.LaterTerms _ -> "later_terms";
+      case Query.HashedIds _ -> "slice";
       case Query.Draft _ -> "draft";
       case Query.Exists _ -> "exists";
       case Query.MatchAll _ -> "match_all";

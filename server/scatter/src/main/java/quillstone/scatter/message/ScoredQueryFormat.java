@@ -81,6 +81,8 @@ final class ScoredQueryFormat {
             Query.Regexp _,
             Query.Fuzzy _,
             Query.LaterFields _,
+            Query.HashedIds _,
+            Query.LaterTerms _,
             Query.Draft _,
             Query.Exists _,
             Query.MatchAll _,

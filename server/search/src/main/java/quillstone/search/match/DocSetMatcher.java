@@ -6,6 +6,8 @@ import quillstone.index.segment.Bisection;
 import quillstone.index.segment.DocWindow;
 import quillstone.index.segment.ImpactScale;
 import quillstone.index.segment.NumberRange;
+import quillstone.index.segment.Segment;
+import quillstone.model.search.Query;
 import quillstone.search.account.SearchAccount;
 
 /** Some documents, which all have the same score. */
@@ -130,6 +132,39 @@ abstract class DocSetMatcher extends DrivingMatcher {
     void mark(int[] docs, int count, int[] marks) {
       for (int i = 0; i < count; i++) {
         marks[i] = Arrays.binarySearch(ascending, docs[i]);
+      }
+    }
+  }
+
+  /** The documents of some ids. It hashes only those of which it is asked. */
+  static final class OfHashedIds extends DocSetMatcher {
+    /** Reading and hashing an id is about as much work as reading so many postings. */
+    private static final int ID_WORK = 32;
+
+    private final SearchAccount account;
+    private final Segment segment;
+    private final Query.HashedIds ids;
+
+    OfHashedIds(SearchAccount account, Segment segment, Query.HashedIds ids, float score) {
+      super(score, segment.size(), false);
+      this.account = account;
+      this.segment = segment;
+      this.ids = ids;
+    }
+
+    @Override
+    double costOfListing(Scope scope) {
+      return scope.docs;
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {}
+
+    @Override
+    void mark(int[] docs, int count, int[] marks) {
+      account.poll((long) ID_WORK * count);
+      for (int i = 0; i < count; i++) {
+        marks[i] = ids.has(segment.id(docs[i])) ? 0 : -1;
       }
     }
   }

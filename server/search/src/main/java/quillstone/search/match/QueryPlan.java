@@ -168,7 +168,9 @@ public final class QueryPlan {
       case Query.LaterFields later -> laterFields(later, boost);
       case Query.Range range -> range(range, boost);
       case Query.Ranges ranges -> ranges(ranges, boost);
-      case Query.Draft _ -> throw new IllegalArgumentException("a draft was not resolved");
+      case Query.HashedIds some -> hashedIds(some, boost);
+      case Query.Draft _, Query.LaterTerms _ ->
+          throw new IllegalArgumentException("a draft was not resolved");
       case Query.Ids(List<String> ids) -> ids(ids, boost);
       case Query.Exists(String name) -> exists(name, boost);
       case Query.MatchAll _ -> all(boost);
@@ -370,6 +372,16 @@ public final class QueryPlan {
         space.chargeMatchers(CLAUSE_BYTES + (long) Integer.BYTES * count);
         Arrays.sort(docs, 0, count);
         return new DocSetMatcher.OfList(Arrays.copyOf(docs, count), score);
+      }
+    };
+  }
+
+  private Clause hashedIds(Query.HashedIds ids, float score) {
+    hasIdsOrSlop = true;
+    return new LeafClause(score) {
+      @Override
+      Matcher bindIn(Scope scope) {
+        return new DocSetMatcher.OfHashedIds(account, scope.segment(), ids, score);
       }
     };
   }

@@ -89,6 +89,8 @@ public final class ProgramCompiler {
           Query.Proximity _,
           Query.Regexp _,
           Query.Fuzzy _,
+          Query.HashedIds _,
+          Query.LaterTerms _,
           Query.Draft _ ->
           false;
     };

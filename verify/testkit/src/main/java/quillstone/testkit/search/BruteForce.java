@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -35,6 +37,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.model.search.TermLists;
 import quillstone.model.search.Value;
 import quillstone.model.search.WordCounts;
 import quillstone.model.search.WordPattern;
@@ -64,26 +67,41 @@ public final class BruteForce {
     };
   }
 
+  private Task completed(Task task, Collection<Change> documents) {
+    TermLists lists = TermLists.of(task);
+    return lists == null
+        ? task
+        : lists.completedWith(termsOf(shownBy(lists.expansion(), documents), lists.expansion()));
+  }
+
+  private List<Change> shownBy(Task.Expand task, Collection<Change> documents) {
+    Query among = requireNonNullElse(task.among(), new Query.MatchAll());
+    return documents.stream()
+        .filter(
+            change ->
+                live(List.of(change)).stream()
+                    .anyMatch(each -> new Scoring(mapping, Statistics.NONE, each).matches(among)))
+        .toList();
+  }
+
+  /** All that these documents have in the patterns' fields. */
+  private Set<Query.Term> termsOf(List<Change> documents, Task.Expand task) {
+    var terms = new LinkedHashSet<Query.Term>();
+    for (String field : task.patterns().stream().map(WordPattern::field).distinct().toList()) {
+      for (ParsedDocument document : live(documents)) {
+        document.field(field).terms().forEach(text -> terms.add(new Query.Term(field, text)));
+      }
+    }
+    return terms;
+  }
+
   /** The patterns' terms with their counts, and the totals of their fields. */
   public Statistics expand(Task.Expand task, Collection<Change> documents) {
-    Query among = requireNonNullElse(task.among(), new Query.MatchAll());
-    List<Change> shown =
-        documents.stream()
-            .filter(
-                change ->
-                    live(List.of(change)).stream()
-                        .anyMatch(
-                            each -> new Scoring(mapping, Statistics.NONE, each).matches(among)))
-            .toList();
+    List<Change> shown = shownBy(task, documents);
+    Set<Query.Term> all = termsOf(shown, task);
     var chosen = new ArrayList<Query.Term>();
     var fields = new ArrayList<Query.Term>();
     for (WordPattern pattern : task.patterns()) {
-      List<Query.Term> all =
-          live(shown).stream()
-              .flatMap(document -> document.field(pattern.field()).terms().stream())
-              .distinct()
-              .map(text -> new Query.Term(pattern.field(), text))
-              .toList();
       pattern.choose(all).forEach(each -> chosen.add(new Query.Term(pattern.field(), each.text())));
       fields.add(pattern.blended());
     }
@@ -133,7 +151,7 @@ public final class BruteForce {
 
   /** Ranks on the statistics of these very documents. */
   public Finding.Ranked search(Search search, Collection<Change> documents) {
-    Search plain = search;
+    Search plain = search.withClosedLists();
     Statistics statistics = statistics(search.query(), documents);
     while (!DraftResolver.draftsOf(plain).isEmpty()) {
       var resolver = resolver(plain, statistics, documents);
@@ -169,7 +187,8 @@ public final class BruteForce {
   }
 
   /** The total is always exact. */
-  public Finding.Ranked rank(Task.Rank task, Collection<Change> documents) {
+  public Finding.Ranked rank(Task.Rank asked, Collection<Change> documents) {
+    var task = (Task.Rank) completed(asked, documents);
     Search search = task.search();
     var order = new HitOrder(search.sort());
     var matches = new ArrayList<ParsedDocument>();

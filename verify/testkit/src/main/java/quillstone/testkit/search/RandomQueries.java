@@ -209,7 +209,9 @@ public final class RandomQueries {
               new QueryDraft.OpenPhrase(
                   phrase,
                   WordPattern.prefix(
-                      phrase.field(), last.substring(0, last.offsetByCodePoints(0, 1)), 5));
+                      phrase.field(),
+                      last.isEmpty() ? "" : last.substring(0, last.offsetByCodePoints(0, 1)),
+                      5));
           case 1 ->
               new QueryDraft.AcrossFields(
                   List.of(new Query.Term("title", last), new Query.Term("body", last)),

@@ -58,7 +58,9 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
               IntStream.range(0, mins.size())
                   .anyMatch(i -> inRange(new Query.Range(field, mins.get(i), maxes.get(i)))),
               boost);
-      case Query.Draft _ -> throw new IllegalArgumentException("a draft was not resolved");
+      case Query.HashedIds some -> constant(some.has(document.id().getBytes(UTF_8)), boost);
+      case Query.Draft _, Query.LaterTerms _ ->
+          throw new IllegalArgumentException("a draft was not resolved");
       case Query.TermRange range -> constant(hasTerm(range.field(), range), boost);
       case Query.Wildcard like -> constant(hasTerm(like.field(), like), boost);
       case Query.Regexp like -> constant(hasTerm(like.field(), like), boost);
