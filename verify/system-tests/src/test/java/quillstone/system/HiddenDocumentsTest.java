@@ -154,8 +154,9 @@ class HiddenDocumentsTest {
         CompletableFuture.runAsync(
             () -> {
               for (int n = 0; n < 26; n++) {
-                String source = "{'body': 'Victim Janse%c', 'note%d': 'Plain'}";
-                admin.ok("PUT /" + index + "/_doc/1", source.formatted('a' + n, n));
+                String source =
+                    "{'body': 'Victim Janse%c', 'note%d': 'Plain'}".formatted('a' + n, n);
+                admin.ok("PUT /" + index + "/_doc/1", source);
               }
             });
 
