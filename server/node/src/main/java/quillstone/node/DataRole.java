@@ -133,6 +133,7 @@ final class DataRole {
     var copies = new Copies(index, replica::inUse, replica::trimLog);
     var eraser = Eraser.start(loop, network, copies, replica::watchServing, eraseWithin, metrics);
     eraser.withholdReportsWhile(namer::isDue);
+    eraser.takeTurnsAmong(() -> controllers.state().members());
     controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
     priorities.ifPresent(
         threads -> threads.hurryWith(() -> Math.max(eraser.haste(), index.haste())));
