@@ -3,6 +3,7 @@ package quillstone.scatter.load;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quillstone.control.shards.Group;
 import quillstone.scatter.ScatterSettings;
 import quillstone.testkit.world.FixedBeat;
 
@@ -11,17 +12,12 @@ import quillstone.testkit.world.FixedBeat;
  * docs/internals/bench.md gives the command.
  */
 class PeakStudy {
+  private static final double WRITES_PER_QUERY = 0.24;
+
   /** Each simulated query costs as much as so many real ones, which shortens a run. */
   private final int weight = Integer.getInteger("weight", 1);
 
-  private final Hosts hosts =
-      Boolean.getBoolean("noisy")
-          ? Hosts.noisy(
-              Long.getLong("jobMicros", 15) * 1_000,
-              Long.getLong("askerItemNanos", 750),
-              Integer.getInteger("relays", 0),
-              weight)
-          : Hosts.QUIET;
+  private final int rate = Integer.getInteger("rate", 25_000);
 
   private final Shape shape =
       new Shape(
@@ -38,6 +34,16 @@ class PeakStudy {
               ScatterSettings.DEFAULT.pilotLeaves(),
               FixedBeat.of(Long.getLong("beatMillis", 0) * 1_000_000)));
 
+  private final Hosts hosts =
+      Boolean.getBoolean("noisy")
+          ? Hosts.noisy(
+              Long.getLong("jobMicros", 15) * 1_000,
+              Long.getLong("askerItemNanos", 750),
+              Integer.getInteger("relays", 0),
+              weight,
+ WRITES_PER_QUERY * rate * Group.REPLICAS / shape.nodes() / shape.cores())
+          : Hosts.QUIET;
+
   @Test
   void faults() {
     System.out.println("| fault " + Peak.HEADER + " last miss, ms |");
@@ -47,7 +53,6 @@ class PeakStudy {
   @Test
   void yardstick() {
     System.out.println("| fault " + Yardstick.HEADER);
-    int rate = Integer.getInteger("rate", 25_000);
     int seconds = Integer.getInteger("seconds", 4);
     named()
         .parallel()
@@ -64,8 +69,7 @@ class PeakStudy {
 
   private String row(PeakFault fault) {
     var cluster = new ModelCluster(shape, hosts, Long.getLong("seed", 1));
-    double rate = (double) Integer.getInteger("rate", 25_000) / weight;
-    Peak peak = Peak.run(cluster, rate, fault, Integer.getInteger("seconds", 4));
+    Peak peak = Peak.run(cluster, (double) rate / weight, fault, Integer.getInteger("seconds", 4));
     return "| %s %s %d |%s"
         .formatted(
             fault,
