@@ -1,11 +1,16 @@
 package quillstone.scatter.load;
 
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
+import quillstone.testkit.world.Delay;
 
 /** What may befall a wide cluster at its peak, beside slow shards. */
 enum PeakFault {
@@ -21,6 +26,10 @@ enum PeakFault {
   BURST,
   /** Each second, two replicas of another copyset are paused for 300 ms. */
   EPISODES,
+  /** A slow disk keeps one replica behind, and another of its copyset is paused for 400 ms. */
+  SLOW_DISK,
+  /** Two racks are cut off from each other, and each one's writes keep the other marked. */
+  CUT_RACKS,
   /** A rack returns after a second, twenty times slower. */
   COLD_RACK;
 
@@ -43,6 +52,14 @@ enum PeakFault {
           }
         }
       }
+      case SLOW_DISK -> {
+        cluster.controllers.mark(pair.subList(0, 1), cluster.map);
+        cluster.dataNodes.get(pair.getFirst()).setLagging(true);
+        cluster.world.after(
+            SECONDS / 10, () -> cluster.world.machine(pair.getLast()).pauseFor(400 * MILLIS));
+      }
+      case CUT_RACKS ->
+          cut(cluster, cluster.rackOf(pair.getFirst()), cluster.rackOf(pair.getLast()));
       case COLD_RACK -> {
         for (NodeId id : cluster.firstRack()) {
           ModelNode node = cluster.dataNodes.get(id);
@@ -53,6 +70,17 @@ enum PeakFault {
         }
       }
     }
+  }
+
+  private static void cut(ModelCluster cluster, List<NodeId> one, List<NodeId> other) {
+    var _ = cluster.world.fabric().drop(e -> one.contains(e.from()) && other.contains(e.to()));
+    var _ = cluster.world.fabric().drop(e -> other.contains(e.from()) && one.contains(e.to()));
+    List<NodeId> marked =
+        Stream.concat(one.stream(), other.stream()).filter(cluster.dataNodes::containsKey).toList();
+    cluster.controllers.mark(marked, cluster.map);
+    List<ShardSet> copysets = cluster.map.copysets().stream().map(Copyset::shards).toList();
+    Delay proof = Delay.between(8 * MILLIS, 25 * MILLIS);
+    marked.forEach(node -> cluster.dataNodes.get(node).proveByPeers(copysets, proof));
   }
 
   private static void stallAndCut(ModelCluster cluster) {

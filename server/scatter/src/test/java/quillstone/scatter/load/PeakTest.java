@@ -53,6 +53,20 @@ class PeakTest {
     assertThat(seen.firstJobs()).isLessThan(12);
   }
 
+  @Test
+  void aSurvivorBesideAReplicaWithASlowDiskDoesItsWorkOnce() {
+    Yardstick seen = Yardstick.run(28_000, PeakFault.SLOW_DISK, 1, 1);
+
+    assertThat(seen.share(Call::good)).as(seen.row()).isGreaterThanOrEqualTo(0.999);
+  }
+
+  @Test
+  void replicasThatACutKeepsMarkedStillTakeTheirShare() {
+    Yardstick seen = Yardstick.run(30_000, PeakFault.CUT_RACKS, 1, 2);
+
+    assertThat(seen.share(Call::good)).as(seen.row()).isGreaterThanOrEqualTo(0.999);
+  }
+
   private static Shape leavesOf(long shardNanos) {
     return new Shape(
         30, 10, 12, 1, shardNanos, 1, false, new ScatterSettings(17_600 * MICROS, 100, 6));
