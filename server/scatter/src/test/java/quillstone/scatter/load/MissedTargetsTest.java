@@ -13,9 +13,13 @@ import quillstone.testkit.KnownBug;
 class MissedTargetsTest {
   private static final long SEED = 1;
 
+  /** The seed decides how strong the survivor is. That of the first is just about enough. */
   @Test
+  @KnownBug("pauses-cost-searches-near-the-peak")
   void nearItsCapacityItRidesOutTwoPausedNodesOfACopyset() {
-    assertMeetsTheTarget(Yardstick.run(33_000, PeakFault.EPISODES, 1, SEED));
+    for (long seed : new long[] {SEED, 5, 7}) {
+      assertMeetsTheTarget(Yardstick.run(33_000, PeakFault.EPISODES, 1, seed));
+    }
   }
 
   /** The pauses are random, and those of seeds 2 and 3 cost nothing. */

@@ -41,7 +41,7 @@ class PeakStudy {
               Long.getLong("askerItemNanos", 750),
               Integer.getInteger("relays", 0),
               weight,
- WRITES_PER_QUERY * rate * Group.REPLICAS / shape.nodes() / shape.cores())
+              WRITES_PER_QUERY * rate * Group.REPLICAS / shape.nodes() / shape.cores())
           : Hosts.QUIET;
 
   @Test
