@@ -111,6 +111,24 @@ class ShortfallTest {
     assertThat(shortfallOf(cluster.world.await(answer)).cause()).startsWith("coordinator stalled");
   }
 
+  @Test
+  void aCoordinatorThatKeepsFallingBehindStillNamesTheLeaves() {
+    SearchCluster cluster = cluster(false);
+    cluster
+        .replicasOf(0)
+        .forEach(node -> cluster.searchers.get(node).setLatency(Delay.fixed(SECONDS)));
+
+    var answer = cluster.start(ALL);
+    for (int i = 0; i < 8; i++) {
+      cluster.world.runFor(30 * MILLIS);
+      cluster.coordinatorMachine().pauseFor(i < 7 ? 25 * MILLIS : 0);
+    }
+
+    Shortfall why = shortfallOf(cluster.world.await(answer));
+    assertThat(why.cause()).startsWith("1 busy coordinator, ");
+    assertThat(why.nodes()).extracting(Shortfall.Node::id).containsAll(cluster.replicasOf(0));
+  }
+
   private static SearchCluster cluster(boolean relayed) {
     var cluster = new SearchCluster(1, 36, 24, relayed);
     cluster.evidence = () -> completedFuture(new Evidence.ByMarks(0, List.of(), List.of()));

@@ -82,7 +82,8 @@ class WideClusterTest {
 
       if (script.world.await(script.cluster.node(Y).front().evidence().gather())
           instanceof Evidence.ByMarks read) {
-        assertThat(read.doubts(C)).isEqualTo(Script.SHARD);
+        assertThat(read.doubts(C, Script.SHARD)).isTrue();
+        assertThat(read.doubts(C, ShardSet.ALL.minus(Script.SHARD))).isFalse();
         readsByMarks++;
       }
     }

@@ -46,8 +46,17 @@ public final class ShardSet implements Iterable<Integer> {
 
   /** Takes runs in order, and joins those that touch. */
   private static final class Builder {
-    private int[] edges = new int[4];
+    private int[] edges;
     private int count;
+
+    Builder() {
+      this(4);
+    }
+
+    /** It grows if more edges come. */
+    Builder(int expectedEdges) {
+      edges = new int[expectedEdges];
+    }
 
     void add(int from, int to) {
       if (count > 0 && edges[count - 1] >= from) {
@@ -60,7 +69,10 @@ public final class ShardSet implements Iterable<Integer> {
     }
 
     ShardSet build() {
-      return count == 0 ? EMPTY : new ShardSet(Arrays.copyOf(edges, count));
+      if (count == 0) {
+        return EMPTY;
+      }
+      return new ShardSet(count == edges.length ? edges : Arrays.copyOf(edges, count));
     }
   }
 
@@ -310,7 +322,7 @@ public final class ShardSet implements Iterable<Integer> {
    *     only in the other, and in both
    */
   private ShardSet combine(ShardSet other, int kept) {
-    var runs = new Builder();
+    var runs = new Builder(Math.min(edges.length + other.edges.length, 4 * LEAP));
     int ours = 0;
     int theirs = 0;
     for (int from = 0; ours < edges.length || theirs < other.edges.length; ) {

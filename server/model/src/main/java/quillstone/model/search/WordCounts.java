@@ -111,29 +111,55 @@ public record WordCounts(int fields, int size, byte[] packed, int[] blocks) {
     return sums.build();
   }
 
-  /** The word's holders in the field at this place, or -1 if it is not listed. */
-  public long holders(BytesRef word, int field) {
-    int low = 0;
-    for (int high = blocks.length - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      int start = blocks[middle] + 2;
-      if (compare(packed, start, packed[start - 1], word) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
+  /**
+   * Looks words up. It has the first eight bytes of each block side by side, since each step of a
+   * search through the blocks themselves missed the processor's cache twice.
+   */
+  public final class Finder {
+    private final long[] keys = new long[blocks.length];
+
+    public Finder() {
+      Arrays.setAll(keys, block -> keyOf(packed, blocks[block] + 2, packed[blocks[block] + 1]));
     }
-    for (var reader = new Reader(blocks.length == 0 ? 0 : blocks[low]); reader.next(); ) {
-      int order = compare(reader.word, word);
-      if (order >= 0) {
-        return order == 0 ? reader.holders[field] : -1;
+
+    /** The word's holders in the field at this place, or -1 if it is not listed. */
+    public long holders(BytesRef word, int field) {
+      long key = keyOf(word.bytes, word.offset, word.length);
+      int low = 0;
+      for (int high = keys.length - 1; low < high; ) {
+        int middle = (low + high + 1) >>> 1;
+        int order = Long.compareUnsigned(keys[middle], key);
+        if (order < 0 || (order == 0 && compareFirstOf(middle, word) <= 0)) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
       }
+      for (var reader = new Reader(keys.length == 0 ? 0 : blocks[low]); reader.next(); ) {
+        int order = compare(reader.word, word);
+        if (order >= 0) {
+          return order == 0 ? reader.holders[field] : -1;
+        }
+      }
+      return -1;
     }
-    return -1;
+
+    private int compareFirstOf(int block, BytesRef word) {
+      return compare(packed, blocks[block] + 2, packed[blocks[block] + 1], word);
+    }
+
+    private static long keyOf(byte[] bytes, int start, int length) {
+      long key = 0;
+      for (int i = 0; i < Long.BYTES; i++) {
+        key = key << Byte.SIZE | (i < length ? bytes[start + i] & 0xFF : 0);
+      }
+      return key;
+    }
   }
 
+  /** With one {@link Finder}. */
   public long heapBytes() {
-    return packed.length + (long) Integer.BYTES * blocks.length;
+    return packed.length + (long) (Integer.BYTES + Long.BYTES) * blocks.length;
   }
 
   /** The words are users' text, which no log may hold. */

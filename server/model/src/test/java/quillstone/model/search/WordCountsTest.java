@@ -56,12 +56,12 @@ class WordCountsTest {
       round.addTo(builder, least);
       from = round.end();
     }
-    WordCounts table = builder.build();
+    WordCounts.Finder finder = builder.build().new Finder();
 
     IntStream.range(0, 100).forEach(_ -> sums.putIfAbsent(word(random), new long[2]));
     sums.forEach(
         (word, sum) ->
-            assertThat(new long[] {table.holders(word, 0), table.holders(word, 1)})
+            assertThat(new long[] {finder.holders(word, 0), finder.holders(word, 1)})
                 .isEqualTo(Math.max(sum[0], sum[1]) >= least ? sum : new long[] {-1, -1}));
   }
 

@@ -1,5 +1,6 @@
 package quillstone.scatter.census;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +23,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
+import quillstone.model.search.WordCounts;
 import quillstone.model.search.WordSlices;
 import quillstone.scatter.census.CensusMessage.Reply;
 import quillstone.scatter.census.CensusMessage.Request;
@@ -82,6 +84,7 @@ public final class WordTable {
   private final Network.Port<CensusMessage> port;
   private final CensusTaker taker;
   private final @Nullable Census[] table = new Census[WordSlices.COUNT];
+  private final WordCounts.@Nullable Finder[] finders = new WordCounts.Finder[WordSlices.COUNT];
   private final @Nullable Pursuit[] pursuits = new Pursuit[WordSlices.COUNT];
   private final ShardSet collection;
   private final TableRoom room;
@@ -122,12 +125,13 @@ public final class WordTable {
   /** Null if the table cannot tell. The caller judges whether the count is too old. */
   public @Nullable Count find(Query.Term term) {
     var word = new BytesRef(term.text());
-    Census census = table[WordSlices.of(word)];
+    int slice = WordSlices.of(word);
+    Census census = table[slice];
     int field = census == null ? -1 : census.fields().indexOf(term.field());
     if (census == null || field < 0 || word.length > WordSlices.MAX_WORD_BYTES) {
       return null;
     }
-    long holders = census.words().holders(word, field);
+    long holders = requireNonNull(finders[slice]).holders(word, field);
     return holders < 0 && census.least() > Census.COMPLETE
         ? null
         : new Count(
@@ -149,7 +153,9 @@ public final class WordTable {
   }
 
   private void install(Census census, int slice) {
-    table[slice] = room.exchange(table[slice], census);
+    Census kept = room.exchange(table[slice], census);
+    table[slice] = kept;
+    finders[slice] = kept.words().new Finder();
   }
 
   /** An older node could not read the census's tasks, or its result. */
@@ -192,6 +198,7 @@ public final class WordTable {
       if (census != null && nowNanos - census.countedNanos() > KEPT_NANOS) {
         room.release(census);
         table[slice] = null;
+        finders[slice] = null;
       }
       if (wanted && (census == null || census.isDue(totals, nowNanos))) {
         pursue(slice, nowNanos);

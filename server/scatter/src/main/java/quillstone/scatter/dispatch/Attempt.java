@@ -47,6 +47,10 @@ final class Attempt {
   /** Whether the peer last said that it is computing on the task. */
   boolean computing;
 
+  // Its pending shards, and how many its gather lacked, when it was last found wanted.
+  private @Nullable ShardSet wantedPending;
+  private int wantedOf;
+
   Attempt(Gather gather, ShardSet shards, Reason reason) {
     this.gather = gather;
     this.reason = reason;
@@ -69,8 +73,20 @@ final class Attempt {
     return isRepeat() && asked.size() <= FEW_SHARDS;
   }
 
+  /** Each tick asks this of all that is under way, and little of that has changed. */
+  @SuppressWarnings("ReferenceEquality") // An equal set would only be counted again.
   boolean isWanted() {
-    return !pending.isEmpty() && gather.wants(pending);
+    if (gather.isOver()) {
+      return false;
+    }
+    if (pending != wantedPending || gather.missingCount() != wantedOf) {
+      if (pending.isEmpty() || !gather.wants(pending)) {
+        return false;
+      }
+      wantedPending = pending;
+      wantedOf = gather.missingCount();
+    }
+    return true;
   }
 
   /** The missing shards that rest on this attempt alone. */

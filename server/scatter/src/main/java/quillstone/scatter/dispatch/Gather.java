@@ -67,6 +67,7 @@ public final class Gather {
   private final List<Failure> failures = new ArrayList<>(0);
   private final Hedges hedges = new Hedges();
   private final ShardTally missing;
+  private int missingCount;
   private long number;
   private long firstTick;
   private @Nullable Item lastItem;
@@ -102,6 +103,7 @@ public final class Gather {
     this.task = task;
     this.ownFloor = task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE;
     this.missing = new ShardTally(shards);
+    this.missingCount = shards.size();
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
     this.listener = listener;
@@ -210,6 +212,11 @@ public final class Gather {
     return cutoffNanos - nowNanos;
   }
 
+  /** It is kept here, so that asking reads no other object. */
+  int missingCount() {
+    return missingCount;
+  }
+
   boolean wants(ShardSet shards) {
     return !isOver() && missing.countLeftOf(shards) > 0;
   }
@@ -274,6 +281,7 @@ public final class Gather {
     if (!missing.tryTickOff(part.shards())) {
       return false;
     }
+    missingCount = missing.leftCount();
     if (!paceSettled) {
       paceNanos = tookNanos;
       paceSettled = 3 * missing.doneCount() >= missing.leftCount();

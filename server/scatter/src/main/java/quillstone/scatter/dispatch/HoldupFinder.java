@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -26,12 +27,16 @@ final class HoldupFinder {
   /** An asker with work under way ticks more often than this. */
   private static final long LONGEST_TICK_NANOS = MILLISECONDS.toNanos(25);
 
+  /** A loop that is only busy delays each tick by less than this. */
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(50);
+
   /** In overload every gather is late, and they share one finding for this long. */
   private static final long SHARED_NANOS = MILLISECONDS.toNanos(1);
 
   private record Missing(ShardQueue queue, ShardSet shards) {}
 
   private final Node stalled;
+  private final Node busy;
   private final Loop loop;
   private final Supplier<Topology> topology;
 
@@ -39,18 +44,26 @@ final class HoldupFinder {
   private long tickNanos;
   private long awakeNanos;
 
+  private final Stopwatch sincePause = new Stopwatch();
+
   private @Nullable Holdup latest;
   private long latestNanos;
 
   HoldupFinder(NodeId self, Level level, Loop loop, Supplier<Topology> topology) {
-    stalled = new Node(self, level == Level.RELAY ? "relay stalled" : "coordinator stalled");
+    String role = level == Level.RELAY ? "relay" : "coordinator";
+    stalled = new Node(self, role + " stalled");
+    busy = new Node(self, "busy " + role);
     this.loop = loop;
     this.topology = topology;
   }
 
   void noteTick(long nowAwakeNanos) {
+    long beforeNanos = stalledNanos();
     tickNanos = loop.nanos();
     awakeNanos = nowAwakeNanos;
+    if (stalledNanos() - beforeNanos >= PAUSE_NANOS) {
+      sincePause.restart(tickNanos);
+    }
   }
 
   /** For how long in all this asker had been held up, by its latest tick. */
@@ -65,20 +78,25 @@ final class HoldupFinder {
    */
   @Nullable Holdup find(Gather gather, long earlierStallsNanos) {
     long ageNanos = loop.nanos() - gather.startNanos();
-    long stallNanos =
-        stalledNanos()
-            - earlierStallsNanos
-            + Math.max(0, loop.nanos() - tickNanos - LONGEST_TICK_NANOS);
+    long overdueNanos = Math.max(0, loop.nanos() - tickNanos - LONGEST_TICK_NANOS);
+    long stallNanos = stalledNanos() - earlierStallsNanos + overdueNanos;
     if (latest == null
         || loop.nanos() - latestNanos >= SHARED_NANOS
         || !gather.missing().containsAll(latest.shards())) {
       latest = atPeers(gather, ageNanos);
       latestNanos = loop.nanos();
     }
-    return stallNanos > Math.max(LONGEST_TICK_NANOS, ageNanos / PARTS)
-            && (latest == null || !latest.isDecisive())
-        ? new Holdup(gather.missing(), List.of(stalled))
-        : latest;
+    if (latest == null
+        || latest.isDecisive()
+        || stallNanos <= Math.max(LONGEST_TICK_NANOS, ageNanos / PARTS)) {
+      return latest;
+    }
+    if (overdueNanos >= PAUSE_NANOS || sincePause.isUnder(ageNanos, loop.nanos())) {
+      return new Holdup(gather.missing(), List.of(stalled));
+    }
+    // Trouble at the leaves is what mostly makes a loop fall behind, and must not be hidden.
+    return new Holdup(
+        latest.shards(), Stream.concat(Stream.of(busy), latest.nodes().stream()).toList());
   }
 
   private @Nullable Holdup atPeers(Gather gather, long ageNanos) {
@@ -124,7 +142,7 @@ final class HoldupFinder {
     if (wasSilent(leaf, ageNanos)) {
       return "silent";
     }
-    if (gather.evidence().doubts(leaf.node).intersects(shards)) {
+    if (gather.evidence().doubts(leaf.node, shards)) {
       return "behind";
     }
     if (gather.wasDeclinedBy(leaf, shards)) {

@@ -69,7 +69,7 @@ final class ShardSampler {
       turn = (turn + 1) % pieces.size();
       if (waitNanos(next.peer, nowNanos) <= sumNanos / fit
           && !shards.intersects(next.shards)
-          && !evidence.doubts(next.peer.node).intersects(next.shards)) {
+          && !evidence.doubts(next.peer.node, next.shards)) {
         chosen.add(next);
         shards = shards.union(next.shards);
       }

@@ -44,7 +44,10 @@ final class Round implements Gather.Listener {
   private @Nullable Holdup lateHoldup;
   private long heldBytes;
 
-  /** The result before the floor last rose, or before an earlier rise if that was spoilt. */
+  /**
+   * The result before the floor last rose past the bar, or before an earlier rise if that was
+   * spoilt.
+   */
   private Part earlier;
 
   Round(
@@ -191,8 +194,9 @@ final class Round implements Gather.Listener {
       heldBytes += bytes;
     }
     // Further hits only raise the bar, so a result is spoilt only by a higher floor, or by a short
-    // list, after which the query is ranked again.
-    if (part.floor().isAbove(all.floor())) {
+    // list, after which the query is ranked again. A hedge's floor is a bar that was reached
+    // already.
+    if (part.floor().isAbove(all.floor()) && part.floor().isAbove(all.knownBar())) {
       earlier = exact();
     }
     if (part.hits().size() >= listLength) {

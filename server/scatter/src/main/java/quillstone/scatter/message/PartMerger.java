@@ -72,6 +72,11 @@ public final class PartMerger {
     return bar;
   }
 
+  /** A bar that {@link #bar} has given, or would have. It merges nothing. */
+  public ScoreFloor knownBar() {
+    return bar;
+  }
+
   public void add(Part part) {
     boolean first = shards.doneCount() == 0;
     // The invariant is that of Part.plus.
@@ -107,7 +112,8 @@ public final class PartMerger {
       return;
     }
     try {
-      List<Hit> hits = pendingHits.takeBest(limitByScore, bar.score());
+      List<Hit> held = finding instanceof Finding.Ranked ranked ? ranked.hits() : List.of();
+      List<Hit> hits = pendingHits.takeBest(limitByScore, held);
       adopt(
           Finding.merge(
               task, finding, new Finding.Ranked(hits, pendingTotal, pendingExact, List.of())));

@@ -39,19 +39,27 @@ final class PendingHits {
     return heldBytes <= MOST_HELD_BYTES && lists.add(encoded);
   }
 
-  /** Returns the best of all that reach the bar, in order, and forgets the rest. */
-  List<Hit> takeBest(int limit, float bar) {
+  /**
+   * Returns in order those that can get into a list of this length, and forgets the rest.
+   *
+   * @param held the hits that are in that list so far, in order
+   */
+  List<Hit> takeBest(int limit, List<Hit> held) {
     lists.sort(BY_FIRST_SCORE);
     var best = new ArrayList<Hit>();
     var begun = new PriorityQueue<EncodedHits.Reader>(BY_NEXT_HIT);
     while (best.size() < limit) {
+      // Invariant: with those taken, a hit below this one has a whole list of better ones.
+      int pushedOut = limit - 1 - best.size();
+      float bar = pushedOut < held.size() ? held.get(pushedOut).score() : Float.NEGATIVE_INFINITY;
       // A list is begun only once its first hit could be the next.
       while (!lists.isEmpty()
+          && lists.getLast().firstScore() >= bar
           && (begun.isEmpty() || lists.getLast().firstScore() >= next(begun.peek()).score())) {
         begun.add(lists.removeLast().new Reader());
       }
       EncodedHits.Reader reader = begun.poll();
-      if (reader == null || (bar > 0 && next(reader).score() < bar)) {
+      if (reader == null || next(reader).score() < bar) {
         break;
       }
       best.add(next(reader));
