@@ -50,7 +50,7 @@ final class ColdStart {
   /** Of the time. A compiler with a backlog is never without a method. */
   private static final double COMPILING_SHARE = 0.7;
 
-  private static final HealthProblem COLD =
+  static final HealthProblem COLD =
       HealthProblem.yellow("it has just started, and is not at full speed yet: stop no other node");
 
   /**

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.CollectionOrders;
@@ -58,7 +59,8 @@ final class DataRole {
       VitalsProbe vitals,
       Duration eraseWithin,
       Optional<Priorities> priorities,
-      CompletableFuture<?> warmUp)
+      CompletableFuture<?> warmUp,
+ BooleanSupplier shunned)
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
@@ -126,7 +128,7 @@ final class DataRole {
         network,
         replica,
         machine.withFaults(new OpenOnlySearcher(index, () -> controllers.state().catalog())),
-        controllers::hasLeave,
+        shunned,
         metrics);
     listening.set(true);
     LOG.info("{} takes searches", network.self());

@@ -8,7 +8,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import quillstone.node.practice.Practice;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ public final class Node {
   private final Protection protection;
   private final Machine machine;
   private final AtomicBoolean ready = new AtomicBoolean();
+  private volatile Optional<Practice> practice = Optional.empty();
 
   /** A node's ports, once they are open. */
   record Listening(HttpServer http, SocketBeat beat, Loop controlLoop, Authenticator keys) {}
@@ -81,9 +84,20 @@ public final class Node {
         config.warmUp()
             ? warmUp(config.self(), machine.cores())
             : CompletableFuture.completedFuture(null);
-    Serving serving = node.serve(ports, coldStart::problems, priorities, warmUp);
-    new PracticeHost(config, machine, serving).start(config.warmUp() && searches(config.self()));
+    Supplier<List<HealthProblem>> coldness =
+        () -> node.standsBack() ? List.of(ColdStart.COLD) : coldStart.problems();
+    Serving serving = node.serve(ports, coldness, priorities, warmUp);
+    boolean wanted = config.warmUp() && searches(config.self());
+    Optional<Practice> practice = new PracticeHost(config, machine, serving).prepare(wanted);
+    node.practice = practice;
+    if (practice.isPresent()) {
+      practice.get().run();
+    }
     new CountDownLatch(1).await();
+  }
+
+  private boolean standsBack() {
+    return practice.isPresent() && practice.get().standsBack();
   }
 
   Machine machine() {
@@ -141,12 +155,13 @@ public final class Node {
     http.showAnswersTo(() -> AllowedOrigins.of(new Parameters(control.state().settings())));
     CollectionSpec collection = joined.founding();
 
+    BooleanSupplier shunned = () -> control.hasLeave() || standsBack();
     var usages = new UsageExchange(machine, controlLoop);
     var catchUp = new CatchUpProbe(() -> ShardSet.EMPTY, () -> ShardSet.EMPTY);
     Optional<IndexRouter> index = Optional.empty();
     if (config.self().has(Role.DATA)) {
       DataRole.Started data =
-          DataRole.start(machine, control, vitals, config.eraseWithin(), priorities, warmUp);
+          DataRole.start(machine, control, vitals, config.eraseWithin(), priorities, warmUp, shunned);
       usages.answerOn(machine.network(), data.index()::sizes);
       vitals.measure(data.index()::sizes);
       catchUp = data.catchUp();
@@ -171,7 +186,7 @@ public final class Node {
           machine.network(),
           () -> control.state().shardMap(),
           config.scatter(),
-          control::hasLeave,
+          shunned,
           machine.metrics());
     }
     if (config.self().has(Role.COORDINATOR)) {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import quillstone.api.status.NodeUsage;
 import quillstone.engine.IndexRouter;
 import quillstone.engine.UnnoticedStore;
 import quillstone.model.cluster.Member;
@@ -39,29 +38,47 @@ final class PracticeHost implements Practice.Host {
     searches = ColdStart.searchCounters(machine.metrics());
   }
 
-  /** Removes what an earlier process left of its practice, and blocks through any of this one's. */
-  void start(boolean wanted) throws InterruptedException {
+  /** Removes what an earlier process left of its practice, and makes this one's if it can. */
+  Optional<Practice> prepare(boolean wanted) {
     PracticeCluster.remove(machine.folder().practice());
-    if (wanted && machine.heapBytes() >= LEAST_HEAP_BYTES) {
-      new Practice(this).run();
-    }
+    return wanted && machine.heapBytes() >= LEAST_HEAP_BYTES
+        ? Optional.of(new Practice(this))
+        : Optional.empty();
   }
 
   /** It judges by one data node, which is this one if it can be. */
   @Override
   public boolean isWorthwhile() {
     List<NodeId> holders = membersWith(Role.DATA);
-    if (holders.isEmpty()) {
-      return false;
-    }
-    NodeId asked =
-        config.self().has(Role.DATA)
-            ? config.self().id()
-            : holders.get(ThreadLocalRandom.current().nextInt(holders.size()));
-    NodeUsage usage = node.usages().ask(List.of(asked)).join().get(asked);
+    return showsEnough(config.self().has(Role.DATA) ? List.of(config.self().id()) : anyOf(holders));
+  }
+
+  /**
+   * Nothing tells a coordinator's clients to prefer another. In a cluster that is yet to be loaded,
+   * no fellow will be any warmer.
+   */
+  @Override
+  public boolean mayStandBack() {
+    List<NodeId> others =
+        membersWith(Role.DATA).stream().filter(id -> !id.equals(config.self().id())).toList();
+    return !config.self().has(Role.COORDINATOR)
+        && hasRoom()
+        && (isWorthwhile() || showsEnough(anyOf(others)));
+  }
+
+  private static List<NodeId> anyOf(List<NodeId> nodes) {
+    return nodes.isEmpty()
+        ? nodes
+        : List.of(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
+  }
+
+  private boolean showsEnough(List<NodeId> sample) {
     long held =
-        usage == null ? 0 : usage.stores().values().stream().mapToLong(StoreSize::documents).sum();
-    return held * holders.size() / REPLICAS >= LEAST_DOCUMENTS;
+        node.usages().ask(sample).join().values().stream()
+            .flatMap(usage -> usage.stores().values().stream())
+            .mapToLong(StoreSize::documents)
+            .sum();
+    return held * membersWith(Role.DATA).size() / REPLICAS >= LEAST_DOCUMENTS;
   }
 
   @Override

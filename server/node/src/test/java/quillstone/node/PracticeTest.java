@@ -81,6 +81,11 @@ class PracticeTest {
     }
 
     @Override
+    public boolean mayStandBack() {
+      return false;
+    }
+
+    @Override
     public boolean hasRoom() {
       return true;
     }

@@ -30,6 +30,9 @@ public final class Practice {
     /** Whether the cluster holds enough to repay a practice. It may block. */
     boolean isWorthwhile();
 
+    /** Whether others could take all of its searches while it practises. It may block. */
+    boolean mayStandBack();
+
     /** Whether its heap and its disk can spare what a stage takes. */
     boolean hasRoom();
 
@@ -45,6 +48,7 @@ public final class Practice {
 
   private final Host host;
   private final Backstage backstage = new Backstage();
+  private final StandingBack standingBack;
   private final Timetable timetable;
   private final AtomicLong answered = new AtomicLong();
   private volatile double seenSearches;
@@ -56,15 +60,30 @@ public final class Practice {
 
   /** It ends once so many requests have been answered, if not before. */
   public Practice(Host host, long mostRequests) {
-    timetable = new Timetable(mostRequests);
+    standingBack = new StandingBack(host.mayStandBack());
+    timetable = new Timetable(mostRequests, standingBack);
     this.host = host;
+  }
+
+  /** Whether askers should prefer the node's fellows for now. Any thread may ask. */
+  public boolean standsBack() {
+    return standingBack.isActive();
   }
 
   /** Returns once the node needs no more practice. */
   public void run() throws InterruptedException {
+    try {
+      practise();
+    } finally {
+      standingBack.end();
+    }
+  }
+
+  private void practise() throws InterruptedException {
     while (!host.isWorthwhile()) {
       LockSupport.parkNanos(DORMANT_NANOS);
     }
+    seenSearches = host.searches();
     var workload = new Workload(backstage);
     while (!timetable.isOver()) {
       follow(workload);
@@ -114,6 +133,7 @@ public final class Practice {
   /** Watches the node for the time of one reading. */
   private void follow(Workload workload) {
     int searched = 0;
+    double before = seenSearches;
     for (int look = 0; look < LOOKS_PER_READING; look++) {
       LockSupport.parkNanos(LOOK_NANOS);
       double searches = host.searches();
@@ -121,7 +141,7 @@ public final class Practice {
       seenSearches = searches;
       searched += justSearched ? 1 : 0;
     }
-    timetable.note(workload.read(backstage, (double) searched / LOOKS_PER_READING, answered.get()));
+    timetable.note(workload.read(backstage, (double) searched / LOOKS_PER_READING, seenSearches - before, answered.get()));
   }
 
   private final class SessionCues implements Session.Cues {
@@ -129,7 +149,8 @@ public final class Practice {
 
     @Override
     public boolean mustYield() {
-      return justSearched || host.searches() != seenSearches || !timetable.isFree();
+      return !timetable.isFree()
+ || (!standingBack.isSpared() && (justSearched || host.searches() != seenSearches));
     }
 
     @Override

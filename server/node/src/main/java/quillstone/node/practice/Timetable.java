@@ -12,7 +12,12 @@ final class Timetable {
   /** An idle node's own threads take a few hundredths of a core. */
   private static final double IDLE_CORES = 0.2;
 
-  /** Beside a load or a merge it needs so many cores that nothing else uses. */
+  /**
+   * Beside a slow load or a merge that takes no more than the first, it needs so many cores that
+   * nothing else uses. It made a load at full speed half as long again, though cores were idle.
+   */
+  private static final double LIGHT_CORES = 1;
+
   private static final double SPARE_CORES = 1.5;
 
   /** Clients that search in more of the time than this would leave it few turns. */
@@ -64,6 +69,7 @@ final class Timetable {
    * @param compilingCores what the JVM's own threads took, which is nearly all for compiling
    * @param idleCores those that the node could have used, and nothing did
    * @param searchedShare of the while, in which the practice had to yield to searches
+   * @param searches how many there were, in any unit
    * @param compilingNanos for how long the compilers had work, added up
    * @param requests all that practice has had answered so far
    */
@@ -74,10 +80,12 @@ final class Timetable {
       double compilingCores,
       double idleCores,
       double searchedShare,
+      double searches,
       long compilingNanos,
       long requests) {}
 
   private final long mostRequests;
+  private final StandingBack standingBack;
   private long freeNanos;
   private long heldUpNanos;
   private long servedNanos;
@@ -96,7 +104,8 @@ final class Timetable {
 
   private volatile long gapNanos;
 
-  Timetable(long mostRequests) {
+  Timetable(long mostRequests, StandingBack standingBack) {
+    this.standingBack = standingBack;
     this.mostRequests = mostRequests;
   }
 
@@ -105,10 +114,13 @@ final class Timetable {
     requests = reading.requests;
     boolean working = reading.workingCores > IDLE_CORES;
     boolean searched = reading.searchedShare > MOST_SEARCHED_SHARE;
-    free = !searched && (!working || reading.idleCores >= SPARE_CORES);
+    standingBack.note(reading.nanos, searched, reading.searches);
+    boolean light = reading.workingCores <= LIGHT_CORES && reading.idleCores >= SPARE_CORES;
+    // Amid searches it is of no use until it has practised, and its fellows acknowledge the writes.
+    free = standingBack.isSpared() || (!searched && (!working || light));
     freeNanos = free ? freeNanos + reading.nanos : 0;
     heldUpNanos = free ? 0 : heldUpNanos + reading.nanos;
-    servedNanos += searched && working ? reading.nanos : 0;
+    servedNanos += searched && working && !free ? reading.nanos : 0;
     actingNanos += inSession && free ? reading.nanos : 0;
     if (servedNanos >= WARMED_BY_CLIENTS_NANOS
         || actingNanos >= MOST_ACTING_NANOS

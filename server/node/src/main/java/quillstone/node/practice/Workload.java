@@ -31,11 +31,11 @@ final class Workload {
   private long compilingNanos;
 
   Workload(Backstage backstage) {
-    var _ = read(backstage, 0, 0);
+    var _ = read(backstage, 0, 0, 0);
   }
 
   /** For the while since the last call. */
-  Timetable.Reading read(Backstage backstage, double searchedShare, long requests) {
+  Timetable.Reading read(Backstage backstage, double searchedShare, double searches, long requests) {
     long nowNanos = System.nanoTime();
     double passed = (double) (nowNanos - nanos);
     long process = system.getProcessCpuTime();
@@ -60,6 +60,7 @@ final class Workload {
             used - inJava,
             Math.min(unused, (idle - idleNanos) / passed),
             searchedShare,
+ searches,
             compiling - compilingNanos,
             requests);
     nanos = nowNanos;

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class TimetableTest {
   private static final long SECOND = 1_000_000_000;
 
-  private final Timetable timetable = new Timetable(Timetable.MOST_REQUESTS);
+  private Timetable timetable = new Timetable(Timetable.MOST_REQUESTS, new StandingBack(false));
+  private double searches;
   private double workingCores;
   private double idleCores = 4;
   private double searchedShare;
@@ -25,12 +26,13 @@ class TimetableTest {
   }
 
   @Test
-  void besideALoadItTakesOnlyCoresThatAreIdle() {
+  void besideALoadItActsOnlyIfThatIsSlowAndCoresAreIdle() {
     workingCores = 3;
-    idleCores = 1;
+    idleCores = 10;
     pass(600);
     assertThat(timetable.mayBegin()).isFalse();
 
+    workingCores = 0.8;
     idleCores = 2;
     pass(3);
     assertThat(timetable.mayBegin()).isTrue();
@@ -56,6 +58,47 @@ class TimetableTest {
 
     pass(110);
     assertThat(timetable.isOver()).isTrue();
+  }
+
+  @Test
+  void aNodeThatStartsAmidSearchesStandsBackAndPractisesBesideATrickleAndTheWrites() {
+    StandingBack back = startAmidSearches();
+
+    searches = 50;
+    pass(60);
+
+    assertThat(back.isActive()).isTrue();
+    assertThat(timetable.mayBegin()).isTrue();
+    pass(120);
+    assertThat(back.isActive()).as("no rolling restart waits for ever").isFalse();
+  }
+
+  @Test
+  void itServesLikeAnyOtherIfItsFellowsCannotSpareIt() {
+    StandingBack back = startAmidSearches();
+
+    pass(4);
+
+    assertThat(back.isActive()).isFalse();
+    searches = 50;
+    pass(10);
+    assertThat(back.isActive()).isFalse();
+    assertThat(timetable.isFree()).isFalse();
+  }
+
+  private StandingBack startAmidSearches() {
+    var back = new StandingBack(true);
+    timetable = new Timetable(Timetable.MOST_REQUESTS, back);
+    pass(1);
+    assertThat(back.isActive()).as("with no searches there is nothing to be spared").isFalse();
+    searchedShare = 1;
+    searches = 1000;
+    workingCores = 2;
+    idleCores = 0;
+    pass(1);
+    assertThat(back.isActive()).isTrue();
+    assertThat(timetable.isFree()).isFalse();
+    return back;
   }
 
   @Test
@@ -136,6 +179,7 @@ class TimetableTest {
               /* compilingCores= */ compilingShare,
               idleCores,
               searchedShare,
+ searches,
               (long) (compilingShare * SECOND),
               requests));
     }
