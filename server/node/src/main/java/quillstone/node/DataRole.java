@@ -60,7 +60,7 @@ final class DataRole {
       Duration eraseWithin,
       Optional<Priorities> priorities,
       CompletableFuture<?> warmUp,
- BooleanSupplier shunned)
+      BooleanSupplier shunned)
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();

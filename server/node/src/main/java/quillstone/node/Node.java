@@ -10,7 +10,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import quillstone.node.practice.Practice;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +36,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.node.practice.Backstage;
+import quillstone.node.practice.Practice;
 import quillstone.node.warmup.WarmUp;
 import quillstone.records.erasure.Purger;
 import quillstone.scatter.SearchRelay;
@@ -161,7 +161,8 @@ public final class Node {
     Optional<IndexRouter> index = Optional.empty();
     if (config.self().has(Role.DATA)) {
       DataRole.Started data =
-          DataRole.start(machine, control, vitals, config.eraseWithin(), priorities, warmUp, shunned);
+          DataRole.start(
+              machine, control, vitals, config.eraseWithin(), priorities, warmUp, shunned);
       usages.answerOn(machine.network(), data.index()::sizes);
       vitals.measure(data.index()::sizes);
       catchUp = data.catchUp();

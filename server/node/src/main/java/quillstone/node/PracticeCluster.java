@@ -64,6 +64,7 @@ final class PracticeCluster implements Stage {
   private static final long HEAP_BYTES = 48 << 20;
 
   private static final long POOL_BYTES = 128 << 20;
+  private static final int CENSUS_DOCUMENTS = 2_000;
   private static final Duration NEVER = Duration.ofHours(1);
   private static final int START_SECONDS = 120;
 
@@ -175,7 +176,7 @@ final class PracticeCluster implements Stage {
         /* restoring= */ false,
         /* repairAfter= */ NEVER,
         /* eraseWithin= */ NEVER,
-        scatter,
+        scatter.withCensusFrom(CENSUS_DOCUMENTS),
         /* warmUp= */ true,
         keyring == null ? null : keyring.nodeFolder(name.name()),
         /* insecure= */ false,

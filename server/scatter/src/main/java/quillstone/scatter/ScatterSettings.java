@@ -20,8 +20,10 @@ import quillstone.model.runtime.Beat;
  * @param cellLeaves the most data nodes that one relay should send a query to
  * @param pilotLeaves a query that reaches this many data nodes guesses a floor even without a beat
  * @param beat on which this node takes its clients' requests
+ * @param censusDocuments a collection needs so many for a table of its words
  */
-public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, Beat beat) {
+public record ScatterSettings(
+    long tickNanos, int cellLeaves, int pilotLeaves, Beat beat, long censusDocuments) {
   /** A tick that grows with the cluster, from 1 to 20 ms. */
   public static final long AUTOMATIC = 0;
 
@@ -33,6 +35,9 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, B
 
   /** Such a cell's relays were a third busy at 12,000 queries a second. */
   private static final int ADVISED_CELL_LEAVES = 32;
+
+  /** A smaller collection changes too quickly for its size, and its surveys are cheap. */
+  private static final long CENSUS_DOCUMENTS = 50_000;
 
   private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
 
@@ -52,8 +57,16 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, B
     this(tickNanos, cellLeaves, pilotLeaves, Beat.NONE);
   }
 
+  public ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves, Beat beat) {
+    this(tickNanos, cellLeaves, pilotLeaves, beat, CENSUS_DOCUMENTS);
+  }
+
   public ScatterSettings withBeat(Beat beat) {
-    return new ScatterSettings(tickNanos, cellLeaves, pilotLeaves, beat);
+    return new ScatterSettings(tickNanos, cellLeaves, pilotLeaves, beat, censusDocuments);
+  }
+
+  public ScatterSettings withCensusFrom(long documents) {
+    return new ScatterSettings(tickNanos, cellLeaves, pilotLeaves, beat, documents);
   }
 
   /** The relays that so many data nodes need: none while they are one cell. */

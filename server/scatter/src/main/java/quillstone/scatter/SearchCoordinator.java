@@ -38,7 +38,9 @@ public final class SearchCoordinator {
       ScatterSettings settings,
       MeterRegistry meters) {
     var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, settings, meters);
-    var commonWords = new WordTables(loop, network, maps, dispatcher, evidence, meters);
+    var commonWords =
+        new WordTables(
+            loop, network, maps, dispatcher, evidence, settings.censusDocuments(), meters);
     return new SearchCoordinator(
         new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters), dispatcher);
   }

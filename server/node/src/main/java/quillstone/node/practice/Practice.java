@@ -141,7 +141,12 @@ public final class Practice {
       seenSearches = searches;
       searched += justSearched ? 1 : 0;
     }
-    timetable.note(workload.read(backstage, (double) searched / LOOKS_PER_READING, seenSearches - before, answered.get()));
+    timetable.note(
+        workload.read(
+            backstage,
+            (double) searched / LOOKS_PER_READING,
+            seenSearches - before,
+            answered.get()));
   }
 
   private final class SessionCues implements Session.Cues {
@@ -150,7 +155,7 @@ public final class Practice {
     @Override
     public boolean mustYield() {
       return !timetable.isFree()
- || (!standingBack.isSpared() && (justSearched || host.searches() != seenSearches));
+          || (!standingBack.isSpared() && (justSearched || host.searches() != seenSearches));
     }
 
     @Override

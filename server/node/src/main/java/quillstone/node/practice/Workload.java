@@ -35,7 +35,8 @@ final class Workload {
   }
 
   /** For the while since the last call. */
-  Timetable.Reading read(Backstage backstage, double searchedShare, double searches, long requests) {
+  Timetable.Reading read(
+      Backstage backstage, double searchedShare, double searches, long requests) {
     long nowNanos = System.nanoTime();
     double passed = (double) (nowNanos - nanos);
     long process = system.getProcessCpuTime();
@@ -60,7 +61,7 @@ final class Workload {
             used - inJava,
             Math.min(unused, (idle - idleNanos) / passed),
             searchedShare,
- searches,
+            searches,
             compiling - compilingNanos,
             requests);
     nanos = nowNanos;

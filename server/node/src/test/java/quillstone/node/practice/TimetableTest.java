@@ -179,7 +179,7 @@ class TimetableTest {
               /* compilingCores= */ compilingShare,
               idleCores,
               searchedShare,
- searches,
+              searches,
               (long) (compilingShare * SECOND),
               requests));
     }

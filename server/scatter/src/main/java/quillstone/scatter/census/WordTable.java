@@ -54,9 +54,6 @@ public final class WordTable {
   /** A field's totals on all shards, and when they were counted, or earlier. */
   public record Totals(Statistics.Field totals, long countedNanos) {}
 
-  /** A smaller collection changes too quickly for its size, and its surveys are cheap. */
-  private static final long MIN_DOCUMENTS = 50_000;
-
   // It is worth its cost once so many queries have come in so long, and then for a while.
   private static final int MIN_QUERIES = 20;
   private static final long QUERIES_WITHIN_NANOS = SECONDS.toNanos(10);
@@ -88,6 +85,7 @@ public final class WordTable {
   private final @Nullable Pursuit[] pursuits = new Pursuit[WordSlices.COUNT];
   private final ShardSet collection;
   private final TableRoom room;
+  private final long leastDocuments;
   private Map<String, Statistics.Field> totals = Map.of();
   private List<NodeId> takers = List.of();
   private int queries;
@@ -102,7 +100,9 @@ public final class WordTable {
       Supplier<ShardMap> maps,
       Dispatcher dispatcher,
       EvidenceSource evidence,
-      TableRoom room) {
+      TableRoom room,
+      long leastDocuments) {
+    this.leastDocuments = leastDocuments;
     this.collection = collection;
     this.room = room;
     this.loop = loop;
@@ -172,7 +172,7 @@ public final class WordTable {
       queries = 0;
     }
     queries += count;
-    if (queries >= MIN_QUERIES && documents(totals) >= MIN_DOCUMENTS) {
+    if (queries >= MIN_QUERIES && documents(totals) >= leastDocuments) {
       wantedUntilNanos = nowNanos + WANTED_NANOS;
       queries = 0;
       startPolling();
@@ -189,7 +189,7 @@ public final class WordTable {
   private void poll() {
     long nowNanos = loop.nanos();
     boolean wanted =
-        wantedUntilNanos - nowNanos > 0 && documents(totals) >= MIN_DOCUMENTS && isPossible();
+        wantedUntilNanos - nowNanos > 0 && documents(totals) >= leastDocuments && isPossible();
     List<NodeId> coordinators =
         maps.get().members().stream().filter(m -> m.has(Role.COORDINATOR)).map(Member::id).toList();
     takers = coordinators.isEmpty() ? List.of(self) : coordinators;

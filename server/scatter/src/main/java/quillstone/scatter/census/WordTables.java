@@ -28,11 +28,14 @@ public final class WordTables {
       Supplier<ShardMap> maps,
       Dispatcher dispatcher,
       EvidenceSource evidence,
+      long leastDocuments,
       MeterRegistry meters) {
     var room = new TableRoom(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
     this.maps = maps;
     newTable =
-        collection -> new WordTable(collection, loop, network, maps, dispatcher, evidence, room);
+        collection ->
+            new WordTable(
+                collection, loop, network, maps, dispatcher, evidence, room, leastDocuments);
     var _ = meters.gauge("quillstone.search.common.words", room, TableRoom::words);
     network.listen(
         CensusMessage.PROTOCOL,
