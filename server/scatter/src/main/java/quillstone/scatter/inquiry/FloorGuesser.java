@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
@@ -205,12 +206,17 @@ final class FloorGuesser {
   /** The shards that it leaves unanswered are ranked with the rest. */
   private void pilot(Task task, ShardSet sample, Ranking ranking, Consumer<Part> then) {
     long nowNanos = loop.nanos();
+    long patienceNanos = Math.min(PATIENCE_NANOS, (ranking.deadlineNanos - nowNanos) / 5 * 2);
+    if (ranking.evidence.current() instanceof Evidence.ByPeer) {
+      // It bears the wait for a proof, which the ranking would otherwise have.
+      patienceNanos += patienceNanos / 2;
+    }
     var round =
         new Round(
             task,
             sample,
             ranking.evidence,
-            nowNanos + Math.min(PATIENCE_NANOS, (ranking.deadlineNanos - nowNanos) / 5 * 2),
+            nowNanos + patienceNanos,
             /* urgent= */ true,
             memory,
             ended -> {
