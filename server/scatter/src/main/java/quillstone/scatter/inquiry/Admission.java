@@ -98,6 +98,7 @@ final class Admission implements Gate {
   private final ThreadLocal<Patience> inSockets;
 
   private volatile long fullNanos;
+  private volatile long controllersAwayNanos;
 
   // Owned by the loop.
   private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
@@ -121,6 +122,7 @@ final class Admission implements Gate {
     this.outcomes = outcomes;
     inSockets = ThreadLocal.withInitial(() -> new Patience(LEAST_IN_SOCKET_NANOS, loop.nanos()));
     fullNanos = loop.nanos() - FULL_NANOS;
+    controllersAwayNanos = fullNanos;
     window = new QueryWindow(loop.nanos());
     patience = new Patience(LEAST_HERE_NANOS, loop.nanos());
     refusals = new Refusals(loop.nanos());
@@ -140,7 +142,7 @@ final class Admission implements Gate {
 
   @Override
   public synchronized boolean admitsPut() {
-    if (!isRefusing()) {
+    if (!isRefusing() || loop.nanos() - controllersAwayNanos < FULL_NANOS) {
       return true;
     }
     boolean saved = savedPuts >= 1;
@@ -178,6 +180,14 @@ final class Admission implements Gate {
     } else {
       onRefusal.run();
     }
+  }
+
+  /**
+   * Searches cost more without the controllers, so refusing them then is no reason to shed puts.
+   * That holds for as long as those refusals are remembered.
+   */
+  void noteControllersAway() {
+    controllersAwayNanos = loop.nanos();
   }
 
   synchronized double windowSize() {
