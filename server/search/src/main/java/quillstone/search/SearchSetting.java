@@ -19,7 +19,7 @@ final class SearchSetting {
   boolean mayInterruptBinding;
 
   private final Task.Rank task;
-  private final long halfTimeNanos;
+  private final long countEndNanos;
 
   /** A search that the table answers alone needs none. */
   private @Nullable QueryPlan plan;
@@ -36,11 +36,11 @@ final class SearchSetting {
     this.snapshot = snapshot;
     this.account = account;
     this.budget = budget;
-    halfTimeNanos = System.nanoTime() + remainingNanos / 2;
+    countEndNanos = System.nanoTime() + remainingNanos / 3;
   }
 
   /**
-   * Whether the count may stop at {@linkplain #isHalfTime half time}, as a lower bound. One that
+   * Whether the count may stop {@linkplain #isLateForCounting early}, as a lower bound. One that
    * reads text can take far longer than the ranking, and must not cost the answer its hits. But one
    * with no limit never stops, and nor does the one that a coordinator sends to count again.
    */
@@ -48,9 +48,9 @@ final class SearchSetting {
     return search.sharesCount() && search.countUpTo() < Long.MAX_VALUE && plan().readsText();
   }
 
-  /** The other half is for the hits' text, and for the way back. */
-  boolean isHalfTime() {
-    return System.nanoTime() - halfTimeNanos >= 0;
+  /** After a third of its time. The rest is for the hits' text, and for other jobs' turns. */
+  boolean isLateForCounting() {
+    return System.nanoTime() - countEndNanos >= 0;
   }
 
   QueryPlan plan() {

@@ -462,12 +462,12 @@ final class QueryRun {
   }
 
   /**
-   * A count that reads text stops at half time. A second one would be late too, and the leaves
+   * A count that reads text stops after a third of the time. A second one would be late too, and the leaves
    * would then refuse searches like it.
    */
   private boolean isOutOfTimeForText() {
     long nowNanos = context.loop.nanos();
-    return deadlineNanos() - nowNanos < 2 * (nowNanos - ticket.arrivedNanos())
+    return deadlineNanos() - nowNanos < 3 * (nowNanos - ticket.arrivedNanos())
         && QueryLeaves.any(
             search.query(),
             leaf -> leaf instanceof Query.Proximity near && ProximityRule.hasPassage(near.rule()));
