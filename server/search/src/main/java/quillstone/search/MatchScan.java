@@ -213,7 +213,10 @@ final class MatchScan implements HitScan {
     }
     windows.end();
     // A total of 0 would read as no count at all.
-    if (counting && total > 0 && setting.mayCutCount(task.search()) && setting.isLateForCounting()) {
+    if (counting
+        && total > 0
+        && setting.mayCutCount(task.search())
+        && setting.isLateForCounting()) {
       countLimit = -1;
     }
     return true;

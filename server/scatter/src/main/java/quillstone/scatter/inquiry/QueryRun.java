@@ -462,8 +462,8 @@ final class QueryRun {
   }
 
   /**
-   * A count that reads text stops after a third of the time. A second one would be late too, and the leaves
-   * would then refuse searches like it.
+   * A count that reads text stops after a third of the time. A second one would be late too, and
+   * the leaves would then refuse searches like it.
    */
   private boolean isOutOfTimeForText() {
     long nowNanos = context.loop.nanos();
