@@ -151,6 +151,8 @@ final class ShardRouter {
   /** Ends a tick's routing. */
   void assign(long nowNanos) {
     holdups.noteTick(nowNanos);
+    peers.forEach(peer -> peer.standsIn = false);
+    topology().queues().forEach(queue -> queue.noteAbsences(nowNanos));
     topology().shuffle(loop.random());
     topology().cover().choose(loop.random(), nowNanos);
     for (ShardQueue queue : topology().queues()) {

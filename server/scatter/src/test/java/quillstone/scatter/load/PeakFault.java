@@ -30,6 +30,8 @@ enum PeakFault {
   SLOW_DISK,
   /** Two racks are cut off from each other, and each one's writes keep the other marked. */
   CUT_RACKS,
+  /** Hosts take nearly half of the time of two replicas of a copyset, and the third is paused. */
+  STARVED_PAIR,
   /** A rack returns after a second, twenty times slower. */
   COLD_RACK;
 
@@ -60,6 +62,11 @@ enum PeakFault {
       }
       case CUT_RACKS ->
           cut(cluster, cluster.rackOf(pair.getFirst()), cluster.rackOf(pair.getLast()));
+      case STARVED_PAIR -> {
+        pair.forEach(node -> Hosts.starve(cluster.world, node));
+        NodeId third = cluster.map.copysets().getFirst().nodes().getLast();
+        cluster.world.after(SECONDS / 5, () -> cluster.world.machine(third).pauseFor(700 * MILLIS));
+      }
       case COLD_RACK -> {
         for (NodeId id : cluster.firstRack()) {
           ModelNode node = cluster.dataNodes.get(id);

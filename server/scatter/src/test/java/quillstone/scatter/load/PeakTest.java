@@ -5,6 +5,7 @@ import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
 import quillstone.scatter.ScatterSettings;
@@ -31,7 +32,18 @@ class PeakTest {
 
   @Test
   void aSurvivorThatIsBehindDoesNotGetAMessageAtEveryTick() {
-    var cluster = new ModelCluster(leavesOf(3_000), 1);
+    assertThat(messagesToASurvivor(leavesOf(3_000))).as("of 340 ticks").isBetween(100, 170);
+  }
+
+  @Test
+  void itRestsForMoreOfThemWhereTicksAreShorter() {
+    Shape shape = leavesOf(3_000).with(new ScatterSettings(8 * MILLIS, 100, 6));
+
+    assertThat(messagesToASurvivor(shape)).as("of 750 ticks").isBetween(100, 180);
+  }
+
+  private static int messagesToASurvivor(Shape shape) {
+    var cluster = new ModelCluster(shape, 1);
     NodeId survivor = cluster.map.copysets().getFirst().nodes().getLast();
     var clients = new Clients(cluster, 4_000);
     clients.setSurveyed(false);
@@ -39,10 +51,8 @@ class PeakTest {
     cluster.world.runFor(200 * MILLIS);
     var received = new AtomicInteger();
     cluster.world.fabric().watch(sent -> received.addAndGet(sent.to().equals(survivor) ? 1 : 0));
-
     cluster.world.runFor(500 * MILLIS);
-
-    assertThat(received.get()).as("of 340 ticks").isBetween(100, 170);
+    return received.get();
   }
 
   @Test
@@ -65,6 +75,16 @@ class PeakTest {
     Yardstick seen = Yardstick.run(30_000, PeakFault.CUT_RACKS, 1, 2);
 
     assertThat(seen.share(Call::good)).as(seen.row()).isGreaterThanOrEqualTo(0.999);
+  }
+
+  @Test
+  void twoStarvedReplicasDoNotSwampEachOtherWhileTheThirdIsPaused() {
+    var missed =
+        LongStream.of(3, 7)
+            .mapToObj(seed -> Yardstick.run(25_000, PeakFault.STARVED_PAIR, 1, seed))
+            .mapToDouble(seen -> seen.share(call -> !call.good()));
+
+    assertThat(missed.average().orElseThrow()).isLessThan(0.03);
   }
 
   private static Shape leavesOf(long shardNanos) {
