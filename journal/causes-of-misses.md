@@ -36,7 +36,9 @@ All 737 misses of the run had a label. It showed three faults of the labels, whi
 - A survey that outwaited a pause left the ranking no time, and the label said only `waited for statistics`. Now a round notes what holds it up at half time.
 - A survivor whose next message was held back read as `unasked`. It is now `resting`.
 
-**What the labels cannot tell.** A leaf's decline does not say whether it lacked a proof or room. One copyset is described where several are missing. A late answer that was a refusal has no `took`, so a paused coordinator and a slow network look alike. A late write has no finer cause than that.
+The first run of the real yardstick labelled all of its 253,415 misses, and showed a fourth fault. It gave 16% to `coordinator stalled`, but those loops were [only behind](cost-of-a-coordinators-loop.md), and the label hid the trouble at the leaves. A stall must now be one gap of 50 ms. Smaller ones add `1 busy coordinator` to the leaves' states.
+
+**What the labels cannot tell.** A search that is refused before it is parsed has one reason, whether it waited in its socket or the window was full: the series has `search_refusals` by `cause` for that. A leaf's decline does not say whether it lacked a proof or room. One copyset is described where several are missing. A late answer that was a refusal has no `took`, so a paused coordinator and a slow network look alike. A late write has no finer cause than that.
 
 **The cost.** A complete answer costs one field set in each gather and one timer for each survey. A round that is still running at half time is examined once. Where many are late they share one finding for a millisecond, so that an overloaded loop does not walk every copyset for each query. A relay's replies carry up to eight findings for 60 ms after a late job.
 
