@@ -1,5 +1,7 @@
 # Warming up
 
+An idle node now also [practises](practice.md), which came after all of this.
+
 A new JVM is slow for far longer than a deadline. The HTTP side of a search cost 213 to 224 µs over its first 20,000 requests, and about 50 once compiled.
 After 40 s of load the optimizing compiler still took 29% of a node's processor time.
 

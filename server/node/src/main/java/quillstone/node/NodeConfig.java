@@ -23,9 +23,10 @@ import quillstone.transport.net.Address;
  * @param restoring whether a new cluster is to be filled from a backup
  * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
  * @param eraseWithin how soon after a takedown its text must be off the disks
- * @param warmUp whether it has its searches compiled before it serves. Without that a start takes a
- *     third of the processor time and half of the memory, but the first searches may miss their
- *     deadline. Turn it off on a laptop, or in an application's tests. See journal/warming-up.md
+ * @param warmUp whether it has its searches compiled before it serves, and practises when idle.
+ *     Without that a start takes a third of the processor time and half of the memory, but the
+ *     first searches may miss their deadline. Turn it off on a laptop, or in an application's
+ *     tests. See journal/warming-up.md
  * @param credentials the folder of its certificate and the API keys, which turn on TLS and keep
  *     strangers out. By default there is none, so that a node on loopback needs no set-up. Give it
  *     for any other address, or on a shared machine. See journal/security.md

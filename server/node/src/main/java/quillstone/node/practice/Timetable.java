@@ -33,7 +33,7 @@ final class Timetable {
 
   // However the compilers fare. A node of one core needs about half of the first.
   private static final long MOST_ACTING_NANOS = SECONDS.toNanos(300);
-  static final long MOST_REQUESTS = 100_000;
+  static final long MOST_REQUESTS = 70_000;
   private static final int MOST_SESSIONS = 6;
 
   /**
@@ -43,7 +43,7 @@ final class Timetable {
   private static final long FIRST_SESSION_REQUESTS = 9_000;
 
   /** With fewer, the rarer methods have not been called enough to be compiled. */
-  static final long LEAST_REQUESTS = 50_000;
+  static final long LEAST_REQUESTS = 45_000;
 
   /** The compilers rest if they work for under this share of the time of so many requests. */
   private static final double RESTING_SHARE = 0.25;

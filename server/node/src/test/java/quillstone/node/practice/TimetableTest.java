@@ -118,7 +118,7 @@ class TimetableTest {
     assertThat(timetable.isOver()).isFalse();
 
     compilingShare = 1;
-    pass(32);
+    pass(14);
     assertThat(timetable.isOver()).isFalse();
 
     compilingShare = 0.1;
@@ -130,7 +130,7 @@ class TimetableTest {
   void itEndsThoughTheCompilersNeverRest() {
     timetable.begin();
     requestsPerSecond = 3000;
-    pass(34);
+    pass(24);
 
     assertThat(timetable.isOver()).isTrue();
   }
