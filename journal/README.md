@@ -66,6 +66,11 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## The query path
 
+- [One proof for a query, while the controllers are away](one-proof-for-a-query.md)
+- [Standing in for a replica that is paused, behind or cut off](standing-in.md)
+- [The margin before a deadline](the-margin.md)
+- [The causes of misses](causes-of-misses.md)
+- [What a query costs a coordinator's loop](cost-of-a-coordinators-loop.md)
 - [One beat for a node](beat.md)
 - [A table of all words](all-words.md)
 - [Ask fewer nodes for each search](fewer-jobs.md)
@@ -112,6 +117,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 ## Ranking and result pages
 
+- [`/s` and `/p` within the deadline](sentences-in-time.md)
 - [Dates and ties on a node of a hundred shards](dates-and-ties-in-many-shards.md)
 - [Facets that sites send](facets-that-sites-send.md)
 - [Snippets under any analyzer](snippets-under-any-analyzer.md)
@@ -185,6 +191,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Finishing a takedown that has reached only part of its lineage](half-done-takedowns.md)
 - [Receipts are signed when they are read](signed-receipts.md)
 - [Each node erases alone, and a receipt waits for those that held its shard](erasure.md)
+- [Erasure on the largest nodes](erasure-at-size.md)
 - [Erasure rewrites segments, and old edits go within a day](rewriting-for-erasure.md)
 - [Erasure renumbers a segment's lists, and still rewrites them](renumbering-for-erasure.md)
 - [Lists of ids to take down](takedown-lists.md)
@@ -199,6 +206,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 - [One strict reading for whatever removes, hides or alerts](strict-reading.md)
 - [The search box has a grammar](search-box-grammar.md)
+- [Reads across a change between their steps](reads-across-changes.md)
 - [A scroll lists its matches](scroll-lists.md)
 - [Missing fields in jobs and aliases](missing-fields-in-jobs-and-aliases.md)
 - [The third reading of analyzers](the-third-reading.md)
@@ -220,6 +228,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 ## The JVM
 
 - [What the compiler costs](compiling.md)
+- [An idle node practises](practice.md)
 - [Warming up](warming-up.md)
 - [A compiler crash that took every replica at once](jit-crash.md)
 - [What we assume of libraries and of the heap, and what was wrong](library-assumptions.md)
@@ -262,6 +271,9 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 The records behind [the manual's figures](../docs/performance.md), and the older runs.
 
+- [The peak through real faults, in width and in depth](runs/peak-through-real-faults.md)
+- [Release 0.6 under real faults](runs/release-0.6-under-real-faults.md)
+- [What the fixes since 0.6 cost](runs/cost-of-the-fixes-since-0.6.md)
 - [Where the time goes](runs/where-the-time-goes.md)
 - [1,000 machines](runs/thousand-machines.md)
 - [The promises, checked on the way to release 0.6](runs/promises-checked.md)

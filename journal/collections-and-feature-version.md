@@ -166,15 +166,16 @@ Data that lacks an addition is read as before.
 | in | addition |
 | --- | --- |
 | Versions, in logs and rows | `Version.born` and `unrouted`, as flags 32 and 64 of `VersionCodec`. A bundle's entry has `unrouted`, which an older release skips. |
-| | An open takedown has a ballot. A closed receipt may have `cleared`, and an external version above 1. |
+| | An open takedown has a ballot. A closed receipt may have `cleared`, and an external version above 1. An even one means that the receipt is open again. |
 | The controllers' log and snapshots | Routed indices: `CollectionCommand.Route` and `CollectionEntry.routed` |
 | | Accepted losses: `Ancestry`, in `Ledger`, `Delta`, `KeptState` and `Adopt`, with `KeptState.Stamp.branch` and `AdoptLate` |
 | | The record of copies: `Copy.plain`, `BeginCopy.plain`, `Relative.replaced`, `Rename.seen` and `parted`, a `PendingJoin` of one side, and an unknown side of `Announced` |
 | | Coverage: `LineageIdentity.lacking`, `Standby.joined` and `folders`, `OffsiteCommand.Supplied` and `Locate`, and `SetStandby.resumes` |
-| Searches | `Query.Fuzzy` and `Query.LaterFields` |
+| | Aliases' histories: `Alias.tookWrites` and `writtenUntil`, `CollectionEntry.joined` and `CollectionCommand.Heard` |
+| Searches | `Query.Fuzzy`, `LaterFields`, `LaterTerms` and `HashedIds`, and `Slice.ids` |
 | Backups and exported lists | `origin.sharing`, the notes' `checksum`, and a digest of the lineage in a list's `chain` |
-| Messages | `Request.Claim.routed`, `Reply.Overtaken.covered` and `Hit.unrouted`. An older node skips `Reply.Referral.asOf`, `Fitness.diskFull` and `logStuck`, `NodeStatus.unfitness` and `Spend.undone`. |
-| Ids of scrolls | `WalkTarget.filters`, which an older node skips |
+| Messages | `Request.Claim.routed`, `Reply.Overtaken.covered` and `Hit.unrouted`. An older node skips `Reply.Referral.asOf`, `Fitness.diskFull` and `logStuck`, `NodeStatus.unfitness` and `unreached`, `Spend.undone`, `Evidence.ByPeer.reader` and `read`, `ShardRequest.coming`, `ShardReply.proofMicros` and `Outlook.holdups`. |
+| Ids of scrolls | `WalkTarget.filters` and `slicesByIds`, and `ListPlace.seed`, which an older node skips |
 | `node.pem` | Lines `Former authority:`, which an older node skips |
 
 ## What each feature version added
