@@ -45,3 +45,22 @@ The canary checked 447,154 answers and read all 52,241 ids back. It and the benc
 - **A coordinator's one loop of searches took 0.53 to 0.57 of a core,** so a bad second's hedges fill it.
 - **A rack cost more when it started than while it was dead.**
 - Even the most starved machines stayed 15 to 20% idle.
+
+## Width: 225 leaves of two cores
+
+`a0c7f717` on 225 leaves of 2 cores in 15 racks, 15 relays of 3, 12 coordinators of 4, 5 controllers of 4 and 5 drivers of 6, without TLS. 3 million documents in 1,000 shards, default settings, slow shards and pauses. One cluster. The hosts stole 7% of the leaves' time and 42% of the worst one's, 13% of the coordinators' and 43% of the writing driver's.
+
+Traffic began a minute after the load. The second step, after five minutes of it, was named beforehand as the one that counts.
+
+| at 12,000 and 2,880 a second | good | refused; partial; late | late by coordinators | median and p99, ms |
+| --- | --- | --- | --- | --- |
+| From 110 s, for 180 s | **99.61%** | 4,565; 2,354; 1,605 | 0.017% | 66, 154 |
+| From 297 s, for 180 s | 99.985% | 24; 96; 202 | 0.003% | 67, 143 |
+
+- **It is met, in one step of two.** The limit that pauses set is 99.993 to 99.996%.
+- Four in five of the first step's misses came within 20 s, when four relays of one cell were stalled or busy together. Most of the rest were a driver's stalls.
+- Of the second step's 322 misses, 152 were the driver's stalls and 123 those of coordinators.
+- A leaf was 25% busy and 68% idle. It spent 0.16 of a core on searches and 0.10 on its loop.
+- None of 5.5 million answers was wrong, 30 were audited at rest, and the canary checked 56,130.
+
+25,000 a second on leaves of four cores was not tried. It needs about 1,100 cores.
