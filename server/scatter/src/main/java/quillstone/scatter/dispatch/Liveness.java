@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** Whether a peer answers, judging by its probes. Times are on the {@link Ticker}'s clock. */
@@ -31,6 +32,15 @@ final class Liveness {
   /** A silence fades over this time. */
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(20_000);
 
+  /** A link that has become longer is believed only slowly, since a busy loop looks the same. */
+  private static final long DISTANCE_RISE_NANOS = MICROSECONDS.toNanos(20);
+
+  /** A shorter round trip is part of every wait that the limits were chosen for. */
+  private static final long NEAR_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Probes go to peers that are late, so the first few say little of the distance. */
+  private static final int TELLING_TRIPS = 16;
+
   private final Stopwatch sinceSilence = new Stopwatch();
   private final Stopwatch sinceHeard = new Stopwatch();
   private final Stopwatch sinceProbed = new Stopwatch();
@@ -46,6 +56,8 @@ final class Liveness {
 
   private long timedProbe;
   private long lastTripNanos;
+  private long leastTripNanos = Long.MAX_VALUE / 2;
+  private long trips;
   private double silences;
   private long lastSilenceNanos;
 
@@ -56,6 +68,11 @@ final class Liveness {
   /** How long a message takes there and back: as long as the last, or the one under way. */
   long tripNanos(long nowNanos) {
     return Math.max(lastTripNanos, trip.nanos(nowNanos));
+  }
+
+  /** The part of each wait that its distance causes, and that less work would not shorten. */
+  long distanceNanos() {
+    return trips < TELLING_TRIPS ? 0 : Math.max(0, leastTripNanos - NEAR_NANOS);
   }
 
   /** Whether it takes as long over a probe as a silent peer, though older replies may come. */
@@ -110,6 +127,8 @@ final class Liveness {
     unanswered.stop();
     if (trip.isRunning() && id >= timedProbe) {
       lastTripNanos = trip.nanos(nowNanos);
+      leastTripNanos = Math.min(lastTripNanos, leastTripNanos + DISTANCE_RISE_NANOS);
+      trips++;
       trip.stop();
     }
   }
