@@ -6,8 +6,8 @@
 
 **Fix.** `TimeoutScan` reads the value from the outermost objects as the body arrives, unless the URL overrules it. A gzipped search is inflated by threads of its own before it waits for a worker. Any other request with a `timeout` in its URL is refused then, if no worker has taken it.
 
-**Cost.** A gzipped search passes through one more thread. While all four of those are busy, it is held to the default timeout. A long write that names no `timeout` still has no timer while it waits for a worker.
+**Cost.** A gzipped search passes through one more thread. While all four of those are busy, it is held to the default timeout.
 
 **Tests.** `LanesTest.aSearchWaitsForAWorkerOnlyWithinTheTimeoutThatCounts`, `aGzippedSearchWhoseBodyAsksForMoreTimeWaitsForAWorker` and `aWriteWaitsForAWorkerOnlyWithinItsTimeout`, and `TimeoutScanTest`.
 
-**Still open.** `LanesTest.soDoesOneWithTheDefaultTimeout` shows the write with no timer, and is expected to fail.
+**A write that names no `timeout`** was left without a timer at first, since its default depends on its body. Single writes and `_mget` now give their route that default, by the size of the body as it was sent. So a gzipped one, or an `_mget` of thousands of ids, may be refused before all of its time has passed. `LanesTest.soDoesOneWithTheDefaultTimeout` shows it. A bulk that names none waits, as the manual says.

@@ -31,7 +31,6 @@ import quillstone.http.Lane;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.store.SoleCollection;
-import quillstone.testkit.KnownBug;
 
 /** No kind of request waits behind another, for room or for a worker. */
 class LanesTest {
@@ -192,7 +191,6 @@ class LanesTest {
 
   /** The write that names a far longer timeout has its answer. */
   @Test
-  @KnownBug("a-long-request-waits-for-a-worker-past-its-timeout")
   void soDoesOneWithTheDefaultTimeout() throws IOException {
     block(Lane.SMALL_WRITES);
     var _ = served.loopThreadId();

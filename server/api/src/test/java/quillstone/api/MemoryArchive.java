@@ -29,6 +29,7 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.DraftResolver;
 import quillstone.model.search.Gate;
+import quillstone.model.search.Margin;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.model.search.Statistics;
@@ -88,6 +89,7 @@ final class MemoryArchive implements Documents, Searches {
 
   /** Whether its gate says that many searches have just been refused. */
   volatile boolean refusing;
+  volatile Margin margin = Margin.USUAL;
 
   /** A search for more is rejected, as if their text were too long. */
   volatile int mostHits = Integer.MAX_VALUE;
@@ -212,6 +214,11 @@ final class MemoryArchive implements Documents, Searches {
       @Override
       public boolean isRefusing() {
         return refusing;
+      }
+
+      @Override
+      public Margin margin() {
+        return margin;
       }
     };
   }

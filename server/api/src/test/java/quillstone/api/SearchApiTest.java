@@ -29,6 +29,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Margin;
 import quillstone.testkit.KnownBug;
 
 class SearchApiTest {
@@ -209,6 +210,17 @@ class SearchApiTest {
     var _ = client.call("GET /_search?timeout=1m");
     long before = System.nanoTime();
     var _ = client.call("POST /_search", "{\"timeout\":\"" + timeoutMillis + "ms\"}");
+
+    served.assertShardsGot(Duration.ofMillis(shardMillis), before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LEAN, 250, 225", "LEAN, 100, 80", "LEAN, 2000, 1800", "WIDE, 250, 175"})
+  void theCoordinatorChoosesTheMargin(Margin margin, int timeoutMillis, int shardMillis)
+      throws IOException {
+    served.collection.margin = margin;
+    long before = System.nanoTime();
+    var _ = client.call("GET /_search?timeout=" + timeoutMillis + "ms");
 
     served.assertShardsGot(Duration.ofMillis(shardMillis), before);
   }

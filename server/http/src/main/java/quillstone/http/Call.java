@@ -18,13 +18,16 @@ import quillstone.model.search.Margin;
  */
 final class Call {
   /** However short its timeout, a body gets this long to be parsed. */
-  private static final long LEAST_PARSING_NANOS = MILLISECONDS.toNanos(20);
+  private static final long LEAST_PARSING_NANOS = MILLISECONDS.toNanos(5);
+
+  private static final long NO_TIMEOUT = Long.MAX_VALUE;
 
   private final Exchange exchange;
   private final HeadCheck.Pass pass;
   private final Upload upload;
   private final AnswerBudget.Share answerShare;
   private final long arrivalNanos;
+  private final long sentBytes;
   private final Channel channel;
   private final Sender sender;
   private final Resources resources;
@@ -55,6 +58,7 @@ final class Call {
     this.upload = exchange.admitted().upload();
     this.answerShare = exchange.admitted().answerShare();
     this.arrivalNanos = arrival.arrivalNanos();
+    this.sentBytes = upload.size();
     this.channel = channel;
     this.sender = new Sender(channel, exchange, arrival.silentSinceNanos(), resources.clock);
     this.resources = resources;
@@ -69,6 +73,9 @@ final class Call {
   void start() {
     resources.running.incrementAndGet();
     numberInBeat = upload.isLarge() ? 0 : resources.beat.noteRequest();
+    if (upload.timeouts().namesAny() || pass.parameters().text("timeout") != null) {
+      resources.beat.noteTimeout(timeoutNanos());
+    }
     if (upload.hidesTimeout()) {
       // Its time so far may be past the default, and yet well within what its body asks for.
       limitParsing(resources.clock.nanos());
@@ -103,23 +110,25 @@ final class Call {
   }
 
   private void limitParsing(long fromNanos) {
+    long nanos = timeoutNanos();
+    if (nanos != NO_TIMEOUT) {
+      setTimer(
+          fromNanos + Math.max(nanos - Margin.USUAL.nanos(nanos), LEAST_PARSING_NANOS),
+          this::refuseIfUnparsed);
+    }
+  }
+
+  private long timeoutNanos() {
     Route.Timeout timeout = pass.route().timeout();
-    if (timeout == null && pass.parameters().text("timeout") == null) {
-      return;
-    }
-    long nanos;
+    Parameters url = pass.parameters();
     try {
-      nanos =
-          (timeout == null
-                  ? pass.parameters().timeout(Limits.TIMEOUT)
-                  : upload.timeouts().longest(timeout.of(pass.parameters(), pass.elapsedMillis())))
-              .toNanos();
+      if (timeout == null) {
+        return url.text("timeout") == null ? NO_TIMEOUT : url.timeout(Limits.TIMEOUT).toNanos();
+      }
+      return upload.timeouts().longest(timeout.of(url, pass.elapsedMillis(), sentBytes)).toNanos();
     } catch (ApiException _) {
-      return; // The handler will say what is wrong with the parameters.
+      return NO_TIMEOUT; // The handler will say what is wrong with the parameters.
     }
-    setTimer(
-        fromNanos + Math.max(nanos - Margin.USUAL.nanos(nanos), LEAST_PARSING_NANOS),
-        this::refuseIfUnparsed);
   }
 
   /** A write that a worker has taken may be stored, so it cannot be refused from here. */

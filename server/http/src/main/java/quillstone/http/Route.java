@@ -35,9 +35,14 @@ public record Route(
   /** Among the parameters, it stands for {@link #checkingParametersInHandler}. */
   static final String CHECKED_IN_HANDLER = "?";
 
-  /** The time that a request has, unless its body names another. */
+  /** The time that a request has, unless it is a search whose body names another. */
   public interface Timeout {
     Duration of(Parameters url, long elapsedMillis);
+
+    /** The same, where a longer body has more time. */
+    default Duration of(Parameters url, long elapsedMillis, long bodyBytes) {
+      return of(url, elapsedMillis);
+    }
   }
 
   /** Runs on an event loop or a worker, and must not block. */
@@ -121,7 +126,6 @@ public record Route(
         methods, paths, access, handler, parameters, maxBodyBytes, early, other, timeout);
   }
 
-  /** Only for a route that changes nothing. */
   public Route within(Timeout time) {
     return new Route(methods, paths, access, handler, parameters, maxBodyBytes, early, lane, time);
   }

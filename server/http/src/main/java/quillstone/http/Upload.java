@@ -64,7 +64,7 @@ final class Upload {
   /** The listener hears, on any thread, when the upload no longer {@link #mustWait}. */
   Upload(HttpRequest head, HeadCheck.Pass pass, Resources resources, Runnable onRoom) {
     Route route = pass.route();
-    this.mayNameTimeout = route.timeout() != null && pass.parameters().text("timeout") == null;
+    this.mayNameTimeout = route.timeout() != null && route.lane() == Lane.SEARCHES && pass.parameters().text("timeout") == null;
     this.routeLane = route.lane();
     this.scan = new BodyScan(routeLane);
     this.resources = resources;
@@ -110,6 +110,11 @@ final class Upload {
 
   Lane lane() {
     return lane;
+  }
+
+  /** As it was sent, until {@link #inflate}. */
+  long size() {
+    return blocks.size();
   }
 
   TimeoutScan timeouts() {

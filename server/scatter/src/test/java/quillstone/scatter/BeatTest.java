@@ -13,7 +13,6 @@ import quillstone.model.freshness.Evidence;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.FixedBeat;
 
@@ -60,7 +59,6 @@ class BeatTest {
   }
 
   @Test
-  @KnownBug("a-search-with-less-time-than-a-beat-is-answered-late")
   void aQueryWithLessTimeThanABeatIsAnsweredWithinIt() {
     var settings = ScatterSettings.DEFAULT.withBeat(new FixedBeat(20 * MILLIS));
     var cluster = new SearchCluster(1, 3, 6, false, settings);

@@ -84,7 +84,7 @@ public final class GetApi {
                 "/_mget /{index}/_mget",
                 Access.READ,
                 request -> indices.attempt(names -> getMany(request, names, /* latest= */ false)))
-            .taking(PARAMETERS));
+            .taking(PARAMETERS).within(Timeouts.UNPARSED));
   }
 
   private static CompletableFuture<Response> get(

@@ -3,7 +3,9 @@ package quillstone.api.document;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import quillstone.http.ApiException;
+import quillstone.http.Parameters;
 import quillstone.http.Request;
+import quillstone.http.Route;
 import quillstone.http.Sender;
 import quillstone.model.document.Requester;
 import quillstone.model.document.WriteTerms;
@@ -20,6 +22,20 @@ public final class Timeouts {
 
   /** The stock Python client gives up after 10 s. */
   public static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
+
+  /** That of a request for single documents, as far as it is known before the body is parsed. */
+  static final Route.Timeout UNPARSED =
+      new Route.Timeout() {
+        @Override
+        public Duration of(Parameters url, long elapsedMillis) {
+          return of(url, elapsedMillis, 0);
+        }
+
+        @Override
+        public Duration of(Parameters url, long elapsedMillis, long bodyBytes) {
+          return url.timeout(byDefault(bodyBytes, 1));
+        }
+      };
 
   private Timeouts() {}
 
@@ -117,8 +133,12 @@ public final class Timeouts {
     return timeoutNanos - timeoutNanos / MARGIN_DIVISOR;
   }
 
-  /** A second more for each whole MiB and each 2,000 items. */
   private static Duration byDefault(Request request, int items) {
-    return BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
+    return byDefault(request.body().length, items);
+  }
+
+  /** A second more for each whole MiB and each 2,000 items. */
+  private static Duration byDefault(long bodyBytes, int items) {
+    return BASE.plusSeconds((bodyBytes >> 20) + items / 2000L);
   }
 }

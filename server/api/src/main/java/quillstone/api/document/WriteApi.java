@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.Stream;
 import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
@@ -40,7 +41,7 @@ public final class WriteApi {
   }
 
   public List<Route> routes() {
-    return List.of(
+    return Stream.of(
         putRoute("PUT POST", "/{index}/_doc/{id}", "index", "create"),
         putRoute("POST", "/{index}/_doc", "index", "create"),
         putRoute("PUT POST", "/{index}/_create/{id}", "create"),
@@ -52,7 +53,7 @@ public final class WriteApi {
             .in(Lane.REMOVALS),
         Route.of("POST", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::takedown)
             .taking(WriteOptions.PARAMETERS)
-            .in(Lane.TAKEDOWNS));
+            .in(Lane.TAKEDOWNS)).map(route -> route.within(Timeouts.UNPARSED)).toList();
   }
 
   private Route putRoute(String methods, String path, String... opTypes) {

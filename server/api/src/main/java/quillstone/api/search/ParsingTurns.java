@@ -26,6 +26,9 @@ final class ParsingTurns {
   /** However short its timeout, a search gets this long to be parsed. */
   private static final long LEAST_NANOS = MILLISECONDS.toNanos(20);
 
+  /** But it waits only this long for a worker, or its refusal would be late. */
+  private static final long LEAST_AT_WORKER_NANOS = MILLISECONDS.toNanos(5);
+
   /** A socket's thread begins no further search of a request that has held it for this long. */
   private static final long SOCKET_TURN_NANOS = MILLISECONDS.toNanos(2);
 
@@ -84,15 +87,15 @@ final class ParsingTurns {
   }
 
   boolean hasTime(Duration timeout) {
-    return leftNanos(timeout) >= 0;
+    return leftNanos(timeout, LEAST_NANOS) >= 0;
   }
 
   /** Has a worker start the search. It gets a 429 as soon as that is too late. */
   synchronized <T> CompletableFuture<T> defer(
       Duration timeout, Supplier<CompletableFuture<T>> start) {
     var started = new CompletableFuture<CompletableFuture<T>>();
-    Future<?> timer =
-        request.loop().schedule(() -> expire(started, timeout), leftNanos(timeout), NANOSECONDS);
+    long leftNanos = leftNanos(timeout, LEAST_AT_WORKER_NANOS);
+    Future<?> timer = request.loop().schedule(() -> expire(started, timeout), leftNanos, NANOSECONDS);
     lastTurn =
         lastTurn
             .thenRunAsync(
@@ -117,10 +120,10 @@ final class ParsingTurns {
     started.completeExceptionally(tooLate());
   }
 
-  private long leftNanos(Duration timeout) {
+  private long leftNanos(Duration timeout, long leastNanos) {
     long nanos = timeout.toNanos();
     long spentNanos = request.clock().nanos() - request.arrivalNanos();
-    return Math.max(nanos - Margin.USUAL.nanos(nanos), LEAST_NANOS) - spentNanos;
+    return Math.max(nanos - Margin.USUAL.nanos(nanos), leastNanos) - spentNanos;
   }
 
   private static ApiException tooLate() {

@@ -33,6 +33,11 @@ public interface Beat {
   /** The longest that a request now waits for its beat. It is 0 while few requests overlap. */
   long periodNanos();
 
+  /** Whether a request with this much time left should go to its loop at once. */
+  default boolean isTooLongFor(long leftNanos) {
+    return leftNanos < 3 * periodNanos();
+  }
+
   /**
    * Runs tasks on the loop. One that a request gives as it is read waits for the rest of its beat,
    * and {@code afterBatch} then follows the last. Any other goes at once.

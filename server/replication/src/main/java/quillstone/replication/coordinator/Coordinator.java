@@ -37,6 +37,7 @@ public final class Coordinator {
   private static final long LEAST_PATIENT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private final Loop loop;
+  private final Beat beat;
 
   private final Controllers controllers;
   private final long largeCallBytes;
@@ -56,6 +57,7 @@ public final class Coordinator {
       ReplicationSettings settings,
       Function<LoadPacer, Quorums> onLoop) {
     this.loop = loop;
+    this.beat = beat;
     this.controllers = controllers;
 
     this.pacer = new LoadPacer(loop.nanos());
@@ -126,7 +128,7 @@ public final class Coordinator {
       public CompletableFuture<Long> ageOf(Head head, long timeoutNanos) {
         var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
         var documentCall = DocumentCall.toDate(head, collection, allowance(Intent.READ), deadline);
-        return admitSmall(documentCall).thenApply(_ -> documentCall.ageNanos());
+        return admitSmall(documentCall, timeoutNanos).thenApply(_ -> documentCall.ageNanos());
       }
 
       @Override
@@ -153,7 +155,7 @@ public final class Coordinator {
       return admit(documentCall, loop, Quorums::enqueue);
     }
     return terms.timeoutNanos() < LEAST_PATIENT_NANOS
-        ? admitSmall(documentCall)
+        ? admitSmall(documentCall, terms.timeoutNanos())
         : admit(documentCall, patientCalls, Quorums::readVersions);
   }
 
@@ -172,7 +174,7 @@ public final class Coordinator {
       CollectionEntry collection, List<String> ids, long timeoutNanos, boolean sources) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
     return admitSmall(
-        DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline));
+        DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline), timeoutNanos);
   }
 
   private CompletableFuture<Levelling> level(
@@ -197,8 +199,8 @@ public final class Coordinator {
     return allowances.values().stream().mapToLong(Allowance::heldBytes).sum();
   }
 
-  private CompletableFuture<List<Outcome>> admitSmall(DocumentCall documentCall) {
-    return admit(documentCall, smallCalls, Quorums::readVersions);
+  private CompletableFuture<List<Outcome>> admitSmall(DocumentCall documentCall, long timeoutNanos) {
+    return admit(documentCall, beat.isTooLongFor(timeoutNanos) ? loop : smallCalls, Quorums::readVersions);
   }
 
   private CompletableFuture<List<Outcome>> admit(

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has one event loop read its sockets on a {@link SocketBeat}. Between beats it rests: tasks and
- * timers wake it, so answers leave at once, but packets do not. Owned by that loop.
+ * timers wake it, so answers leave at once, but packets do not. A long beat has several rests. Owned by that loop.
  */
 final class BeatReader implements IoHandler {
   private static final FastThreadLocal<BeatReader> CURRENT = new FastThreadLocal<>();
 
   /** A look that served this many may have left some. The loop's own two files take places too. */
   private static final int FULL_LOOK = SocketThreads.SOCKETS_PER_ROUND - 2;
+
+  /** A request's timeout is unknown until it has been read, so none lies unread for longer. */
+  private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** In one of so many beats it also reads after two thirds, to see when the requests come. */
   private static final int BEATS_PER_SAMPLE = 4;
@@ -65,6 +68,7 @@ final class BeatReader implements IoHandler {
   private long earlyReadNanos;
   private int earlyRequests = -1;
 
+  private long emptiedNanos = System.nanoTime();
   private boolean readingForBeat;
   private boolean readWanted;
   private boolean inSockets;
@@ -109,24 +113,31 @@ final class BeatReader implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    long nowNanos = System.nanoTime();
     if (readingForBeat || readWanted) {
-      long nowNanos = System.nanoTime();
       readWanted = false;
       int served = serve(WITHOUT_WAITING);
       if (served < FULL_LOOK) {
+        emptiedNanos = nowNanos;
         finishReading(nowNanos);
       } else {
         readWanted = true;
       }
       return served;
     }
-    if (nextBeat == null || transfers > 0) {
+    if (nextBeat == null || transfers > 0 || beat.isHurried(nowNanos)) {
       return serve(context);
+    }
+    long restNanos = emptiedNanos + LONGEST_REST_NANOS - nowNanos;
+    if (restNanos <= 0) {
+      int served = serve(WITHOUT_WAITING);
+      emptiedNanos = served < FULL_LOOK ? nowNanos : emptiedNanos;
+      return served;
     }
     // Set first, so that either this sees a new task, or its giver sees whom to wake.
     resting = Thread.currentThread();
     if (context.canBlock()) {
-      LockSupport.parkNanos(context.delayNanos(System.nanoTime()));
+      LockSupport.parkNanos(Math.min(restNanos, context.delayNanos(nowNanos)));
     }
     resting = null;
     return 0;

@@ -7,18 +7,23 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import quillstone.model.runtime.Beat;
 import quillstone.model.runtime.Loop;
 
 /**
- * The beat of the threads that serve clients. Each reads its sockets at every multiple of the
+ * The beat of the threads that serve clients. Each reads what is left in its sockets at every multiple of the
  * period, and the last to finish hands over what all have read. Thread-safe.
  */
 public final class SocketBeat implements Beat {
+  /** A client that has named a short timeout is expected to do so again for this long. */
+  private static final long HURRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final List<BeatReader> readers = new CopyOnWriteArrayList<>();
   private final List<Batch> batches = new CopyOnWriteArrayList<>();
   private final List<Batch> patientBatches = new CopyOnWriteArrayList<>();
   private volatile long periodNanos;
+  private volatile long hurriedUntilNanos = System.nanoTime();
 
   // Guarded by this object's lock.
   private final BeatPacer pacer = new BeatPacer(System.nanoTime());
@@ -89,6 +94,17 @@ public final class SocketBeat implements Beat {
     if (reader != null) {
       reader.noteTransfer(begun);
     }
+  }
+
+  /** Notes a request's own timeout. After one that a rest could use up, no thread rests for a time. */
+  public void noteTimeout(long nanos) {
+    if (nanos < BeatPacer.LONGEST_NANOS) {
+      hurriedUntilNanos = System.nanoTime() + HURRY_NANOS;
+    }
+  }
+
+  boolean isHurried(long nowNanos) {
+    return nowNanos - hurriedUntilNanos < 0;
   }
 
   /** Has the calling thread serve its sockets after its present tasks, as any other would. */

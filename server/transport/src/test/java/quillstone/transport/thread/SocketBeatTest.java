@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,19 +48,14 @@ class SocketBeatTest {
 
   @Test
   void everyTaskRunsOnceAndInOrderWhileTheBeatStartsChangesAndStops() throws IOException {
-    connect();
+    connect(() -> random.nextBoolean() ? toLoop : patiently);
     echo();
     assertThat(batches).hasValue(0);
 
     for (double load : new double[] {1, 0, 0.5}) {
       beat.noteMachineLoad(load);
       for (int enough = batches.get() + 5; batches.get() < enough; ) {
-        beat.suggest(0, Long.MAX_VALUE);
-        LongStream.generate(beat::noteRequest)
-            .limit(2_000)
-            .boxed()
-            .toList()
-            .forEach(beat::noteAnswer);
+        seemBusy();
         echo();
       }
       while (load != 0 && beat.periodNanos() > 0) {
@@ -67,6 +63,44 @@ class SocketBeatTest {
       }
       echo();
     }
+  }
+
+  @Test
+  void aSocketIsReadSeveralTimesInALongBeat() throws IOException {
+    connect(() -> Runnable::run);
+
+    awaitRoundTripsInOneBeat(5);
+  }
+
+  @Test
+  void afterAShortTimeoutItIsReadAtOnce() throws IOException {
+    connect(() -> Runnable::run);
+    beat.noteTimeout(BeatPacer.LONGEST_NANOS / 4);
+
+    awaitRoundTripsInOneBeat(12);
+  }
+
+  /** A slow machine only needs more tries. */
+  private void awaitRoundTripsInOneBeat(int wanted) throws IOException {
+    beat.noteMachineLoad(1);
+    Socket client = clients.getFirst();
+    int longBeats = 0;
+    for (int trips = 0; trips < wanted || longBeats < 3; ) {
+      seemBusy();
+      long number = Math.floorDiv(System.nanoTime(), BeatPacer.LONGEST_NANOS);
+      for (trips = 0;
+          Math.floorDiv(System.nanoTime(), BeatPacer.LONGEST_NANOS) == number;
+          trips++) {
+        client.getOutputStream().write(1);
+        assertThat(client.getInputStream().read()).isOne();
+      }
+      longBeats = beat.periodNanos() == BeatPacer.LONGEST_NANOS ? longBeats + 1 : 0;
+    }
+  }
+
+  private void seemBusy() {
+    beat.suggest(0, Long.MAX_VALUE);
+    LongStream.generate(beat::noteRequest).limit(2_000).boxed().toList().forEach(beat::noteAnswer);
   }
 
   private void echo() throws IOException {
@@ -83,14 +117,14 @@ class SocketBeatTest {
     }
   }
 
-  private void connect() throws IOException {
+  private void connect(Supplier<Executor> answering) throws IOException {
     var echoing =
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
             channel
                 .pipeline()
-                .addLast(new Echo(channel.id().hashCode() % 2 == 0 ? toLoop : patiently));
+                .addLast(new Echo(answering.get()));
           }
         };
     InetAddress host = InetAddress.getLoopbackAddress();

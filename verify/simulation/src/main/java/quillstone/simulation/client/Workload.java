@@ -225,11 +225,10 @@ public final class Workload {
     }
   }
 
-  /** No timeout that is shorter than a beat is promised. */
   private long timeoutNanos(Client client) {
     return mustServe.test(client.node().id())
         ? FULL_TIMEOUT_NANOS
-        : Math.max(dice.nanos(timeout), cluster.shape().scatter().beat().periodNanos());
+        : dice.nanos(timeout);
   }
 
   private <T> void demand(Client client, CompletableFuture<T> answer, Predicate<T> served) {
