@@ -89,6 +89,7 @@ final class MemoryArchive implements Documents, Searches {
 
   /** Whether its gate says that many searches have just been refused. */
   volatile boolean refusing;
+
   volatile Margin margin = Margin.USUAL;
 
   /** A search for more is rejected, as if their text were too long. */

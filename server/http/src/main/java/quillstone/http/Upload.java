@@ -64,7 +64,10 @@ final class Upload {
   /** The listener hears, on any thread, when the upload no longer {@link #mustWait}. */
   Upload(HttpRequest head, HeadCheck.Pass pass, Resources resources, Runnable onRoom) {
     Route route = pass.route();
-    this.mayNameTimeout = route.timeout() != null && route.lane() == Lane.SEARCHES && pass.parameters().text("timeout") == null;
+    this.mayNameTimeout =
+        route.timeout() != null
+            && route.lane() == Lane.SEARCHES
+            && pass.parameters().text("timeout") == null;
     this.routeLane = route.lane();
     this.scan = new BodyScan(routeLane);
     this.resources = resources;

@@ -84,7 +84,8 @@ public final class GetApi {
                 "/_mget /{index}/_mget",
                 Access.READ,
                 request -> indices.attempt(names -> getMany(request, names, /* latest= */ false)))
-            .taking(PARAMETERS).within(Timeouts.UNPARSED));
+            .taking(PARAMETERS)
+            .within(Timeouts.UNPARSED));
   }
 
   private static CompletableFuture<Response> get(

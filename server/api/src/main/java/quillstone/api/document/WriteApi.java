@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import java.util.stream.Stream;
 import quillstone.api.document.BulkParser.Updating;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexNames;
@@ -42,18 +41,20 @@ public final class WriteApi {
 
   public List<Route> routes() {
     return Stream.of(
-        putRoute("PUT POST", "/{index}/_doc/{id}", "index", "create"),
-        putRoute("POST", "/{index}/_doc", "index", "create"),
-        putRoute("PUT POST", "/{index}/_create/{id}", "create"),
-        Route.of("POST", "/{index}/_update/{id}", Access.WRITE, creating(this::update))
-            .taking(VERSIONED + " retry_on_conflict " + SourceChoice.PARAMETERS)
-            .withBodyUpTo(Writes.DOCUMENT_BYTES),
-        Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete)
-            .taking(VERSIONED)
-            .in(Lane.REMOVALS),
-        Route.of("POST", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::takedown)
-            .taking(WriteOptions.PARAMETERS)
-            .in(Lane.TAKEDOWNS)).map(route -> route.within(Timeouts.UNPARSED)).toList();
+            putRoute("PUT POST", "/{index}/_doc/{id}", "index", "create"),
+            putRoute("POST", "/{index}/_doc", "index", "create"),
+            putRoute("PUT POST", "/{index}/_create/{id}", "create"),
+            Route.of("POST", "/{index}/_update/{id}", Access.WRITE, creating(this::update))
+                .taking(VERSIONED + " retry_on_conflict " + SourceChoice.PARAMETERS)
+                .withBodyUpTo(Writes.DOCUMENT_BYTES),
+            Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete)
+                .taking(VERSIONED)
+                .in(Lane.REMOVALS),
+            Route.of("POST", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::takedown)
+                .taking(WriteOptions.PARAMETERS)
+                .in(Lane.TAKEDOWNS))
+        .map(route -> route.within(Timeouts.UNPARSED))
+        .toList();
   }
 
   private Route putRoute(String methods, String path, String... opTypes) {

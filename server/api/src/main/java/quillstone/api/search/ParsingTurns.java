@@ -95,7 +95,8 @@ final class ParsingTurns {
       Duration timeout, Supplier<CompletableFuture<T>> start) {
     var started = new CompletableFuture<CompletableFuture<T>>();
     long leftNanos = leftNanos(timeout, LEAST_AT_WORKER_NANOS);
-    Future<?> timer = request.loop().schedule(() -> expire(started, timeout), leftNanos, NANOSECONDS);
+    Future<?> timer =
+        request.loop().schedule(() -> expire(started, timeout), leftNanos, NANOSECONDS);
     lastTurn =
         lastTurn
             .thenRunAsync(

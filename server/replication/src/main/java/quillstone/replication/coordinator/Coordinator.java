@@ -174,7 +174,8 @@ public final class Coordinator {
       CollectionEntry collection, List<String> ids, long timeoutNanos, boolean sources) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
     return admitSmall(
-        DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline), timeoutNanos);
+        DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline),
+        timeoutNanos);
   }
 
   private CompletableFuture<Levelling> level(
@@ -199,8 +200,10 @@ public final class Coordinator {
     return allowances.values().stream().mapToLong(Allowance::heldBytes).sum();
   }
 
-  private CompletableFuture<List<Outcome>> admitSmall(DocumentCall documentCall, long timeoutNanos) {
-    return admit(documentCall, beat.isTooLongFor(timeoutNanos) ? loop : smallCalls, Quorums::readVersions);
+  private CompletableFuture<List<Outcome>> admitSmall(
+      DocumentCall documentCall, long timeoutNanos) {
+    return admit(
+        documentCall, beat.isTooLongFor(timeoutNanos) ? loop : smallCalls, Quorums::readVersions);
   }
 
   private CompletableFuture<List<Outcome>> admit(

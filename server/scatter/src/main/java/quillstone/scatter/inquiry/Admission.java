@@ -16,7 +16,8 @@ import quillstone.model.search.Margin;
 /**
  * Refuses whole searches for want of capacity. They wait in order for the {@link QueryWindow},
  * first in a socket and then here, where one can still be refused with no work lost. One is refused
- * if its wait would exceed the {@link Patience}, or leave it too little time.
+ * if its wait in the socket has exceeded the {@link Patience}, or its wait here would leave it too
+ * little time. How much it must have left depends on the {@link Demand}.
  *
  * <p>Any thread may ask it. Searches start and end on the coordinator's loop.
  */
@@ -26,8 +27,22 @@ final class Admission implements Gate {
 
   private static final long LEAST_IN_SOCKET_NANOS = ROUND_NANOS * 3 / 2;
 
-  /** That is enough to keep the window full. */
-  private static final long LEAST_HERE_NANOS = MILLISECONDS.toNanos(8);
+  /** A search with more than the usual time may wait for half of the rest, whatever the load. */
+  private static final long USUAL_NANOS = MILLISECONDS.toNanos(250);
+
+  // The share of its time for which a search may expect to wait here. In a flood that need only
+  // keep the window full. Without a surge the line is a pause's, and moves on once that is over.
+  private static final double WAIT_IN_FLOOD = 0.06;
+  private static final double WAIT_IN_SURGE = 0.4;
+
+  /** It falls to the least over this long a crowding, or the line would outlast the pause. */
+  private static final double PATIENT_NANOS = MILLISECONDS.toNanos(700);
+
+  // In a full cluster a search must have so many times the slowest one's time left, or this share
+  // of its
+  // own, so that some always start.
+  private static final double HEADROOM = 1.25;
+  private static final double MOST_NEEDED = 0.88;
 
   /** Beside its wait at the shards, a search needs this for a pilot, its ranking and its hedges. */
   private static final long NEEDED_NANOS = MILLISECONDS.toNanos(75);
@@ -50,11 +65,11 @@ final class Admission implements Gate {
     private final long arrivedNanos;
     private final long deadlineNanos;
     private final Consumer<Ticket> onStart;
-    private final Runnable onRefusal;
+    private final Consumer<Refusal> onRefusal;
     private Loop.Timer expiry = () -> {};
     private QueryWindow.@Nullable Place place;
 
-    private Ticket(long deadlineNanos, Consumer<Ticket> onStart, Runnable onRefusal) {
+    private Ticket(long deadlineNanos, Consumer<Ticket> onStart, Consumer<Refusal> onRefusal) {
       this.arrivedNanos = loop.nanos();
       this.deadlineNanos = deadlineNanos;
       this.onStart = onStart;
@@ -75,9 +90,9 @@ final class Admission implements Gate {
     }
 
     /** The search no longer waits in any queue. It does nothing the second time. */
-    void release(long nowNanos) {
+    void release() {
       if (place != null) {
-        end(place, nowNanos - deadlineNanos >= 0);
+        end(place);
         place = null;
         startWaiting();
       }
@@ -90,6 +105,7 @@ final class Admission implements Gate {
 
   private final Loop loop;
   private final LongSupplier queueNanos;
+  private final LongSupplier replies;
   private final LateRisk risk;
   private final Outcomes outcomes;
 
@@ -106,7 +122,7 @@ final class Admission implements Gate {
 
   // Guarded by this object's lock.
   private final QueryWindow window;
-  private final Patience patience;
+  private final Demand demand;
   private final Refusals refusals;
   private int unstarted;
   private int running;
@@ -114,8 +130,11 @@ final class Admission implements Gate {
 
   /**
    * @param queueNanos how long work waits at the busiest copyset. Any thread may call it
+   * @param replies how many the shards have sent. Any thread may call it
    */
-  Admission(Loop loop, LongSupplier queueNanos, LateRisk risk, Outcomes outcomes) {
+  Admission(
+      Loop loop, LongSupplier queueNanos, LongSupplier replies, LateRisk risk, Outcomes outcomes) {
+    this.replies = replies;
     this.risk = risk;
     this.loop = loop;
     this.queueNanos = queueNanos;
@@ -123,8 +142,8 @@ final class Admission implements Gate {
     inSockets = ThreadLocal.withInitial(() -> new Patience(LEAST_IN_SOCKET_NANOS, loop.nanos()));
     fullNanos = loop.nanos() - FULL_NANOS;
     controllersAwayNanos = fullNanos;
-    window = new QueryWindow(loop.nanos());
-    patience = new Patience(LEAST_HERE_NANOS, loop.nanos());
+    demand = new Demand(loop.nanos());
+    window = new QueryWindow(demand, loop.nanos());
     refusals = new Refusals(loop.nanos());
   }
 
@@ -136,7 +155,7 @@ final class Admission implements Gate {
     } else if (mayWait(timeoutNanos)) {
       return true;
     }
-    window.noteOffer();
+    demand.noteOffer();
     return false;
   }
 
@@ -173,12 +192,13 @@ final class Admission implements Gate {
    *
    * @param toLoop runs its task on the loop
    */
-  void submit(long deadlineNanos, Executor toLoop, Consumer<Ticket> onStart, Runnable onRefusal) {
+  void submit(
+      long deadlineNanos, Executor toLoop, Consumer<Ticket> onStart, Consumer<Refusal> onRefusal) {
     var ticket = new Ticket(deadlineNanos, onStart, onRefusal);
     if (tryAdmit(ticket)) {
       toLoop.execute(() -> startOrWait(ticket));
     } else {
-      onRefusal.run();
+      onRefusal.accept(Refusal.LONG_LINE);
     }
   }
 
@@ -195,7 +215,7 @@ final class Admission implements Gate {
   }
 
   private synchronized boolean tryAdmit(Ticket ticket) {
-    window.noteOffer();
+    demand.noteOffer();
     boolean admitted = mayWait(ticket.timeoutNanos());
     unstarted += admitted ? 1 : 0;
     return admitted;
@@ -203,7 +223,13 @@ final class Admission implements Gate {
 
   private boolean mayWait(long timeoutNanos) {
     advance(loop.nanos());
-    if (patience.isExceeded(window.waitNanos(unstarted), timeoutNanos, loop.nanos())
+    double patience = Math.max(WAIT_IN_FLOOD, 1 - demand.crowdedNanos() / PATIENT_NANOS);
+    double share =
+        demand.isFlood()
+            ? WAIT_IN_FLOOD
+            : Math.min(patience, demand.isSurging() ? WAIT_IN_SURGE : 1);
+    long usualNanos = Math.min(timeoutNanos, USUAL_NANOS);
+    if (window.waitNanos(unstarted) > share * usualNanos + (timeoutNanos - usualNanos) / 2.0
         || unstarted + running >= MOST_QUERIES) {
       noteRefusal(/* unread= */ false);
       return false;
@@ -212,7 +238,7 @@ final class Admission implements Gate {
   }
 
   private void advance(long nowNanos) {
-    window.advance(queueNanos.getAsLong(), refusals, nowNanos);
+    window.advance(queueNanos.getAsLong(), replies.getAsLong(), unstarted, refusals, nowNanos);
   }
 
   private void noteRefusal(boolean unread) {
@@ -228,7 +254,7 @@ final class Admission implements Gate {
     } else {
       waiting.add(ticket);
       long leftNanos = Math.max(0, ticket.deadlineNanos - loop.nanos());
-      ticket.expiry = loop.schedule(leftNanos / 2, () -> giveUp(ticket));
+      ticket.expiry = loop.schedule(leftNanos / 2, () -> giveUp(ticket, Refusal.WAITED));
       lookSoon();
     }
   }
@@ -237,7 +263,7 @@ final class Admission implements Gate {
     while (!waiting.isEmpty()) {
       Ticket next = waiting.getFirst();
       if (isTooLate(next)) {
-        giveUp(next);
+        giveUp(next, Refusal.TOO_LATE);
       } else if (tryStart(next)) {
         waiting.remove(next);
         next.expiry.cancel();
@@ -265,7 +291,13 @@ final class Admission implements Gate {
   private synchronized boolean isTooLate(Ticket ticket) {
     long nowNanos = loop.nanos();
     long neededNanos = Math.min(window.queueNanos() + NEEDED_NANOS, ticket.timeoutNanos() * 3 / 4);
-    return refusals.areRecent(nowNanos) && ticket.deadlineNanos - nowNanos < neededNanos;
+    if (demand.isFull()) {
+      double mostNanos = MOST_NEEDED * Math.min(ticket.timeoutNanos(), USUAL_NANOS);
+      neededNanos =
+          Math.max(neededNanos, (long) Math.min(HEADROOM * window.slowestNanos(), mostNanos));
+    }
+    return (demand.isFull() || refusals.areRecent(nowNanos))
+        && ticket.deadlineNanos - nowNanos < neededNanos;
   }
 
   private synchronized boolean tryStart(Ticket ticket) {
@@ -274,7 +306,7 @@ final class Admission implements Gate {
     if (!window.hasRoom()) {
       return false;
     }
-    ticket.place = window.take(nowNanos);
+    ticket.place = window.take(ticket.deadlineNanos);
     unstarted--;
     running++;
     refusals.note(false, nowNanos);
@@ -282,20 +314,20 @@ final class Admission implements Gate {
     return true;
   }
 
-  private void giveUp(Ticket ticket) {
+  private void giveUp(Ticket ticket, Refusal why) {
     waiting.remove(ticket);
     ticket.expiry.cancel();
     synchronized (this) {
       unstarted--;
       noteRefusal(/* unread= */ false);
     }
-    ticket.onRefusal.run();
+    ticket.onRefusal.accept(why);
   }
 
-  private synchronized void end(QueryWindow.Place place, boolean ranOut) {
+  private synchronized void end(QueryWindow.Place place) {
     long nowNanos = loop.nanos();
     advance(nowNanos);
-    window.end(place, ranOut);
+    window.end(place);
     running--;
     if (window.seesQueue()) {
       fullNanos = nowNanos;

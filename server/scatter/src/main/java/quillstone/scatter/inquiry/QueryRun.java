@@ -158,7 +158,7 @@ final class QueryRun {
 
   /** The query waits for shards that are down, and no longer adds to the cluster's load. */
   void stall() {
-    ticket.release(context.loop.nanos());
+    ticket.release();
   }
 
   /** Notes a round that it shared with other queries, for the log. */
@@ -494,7 +494,7 @@ final class QueryRun {
       ticket.noteShed(nowNanos);
     }
     context.margin.noteEnded(nowNanos - deadlineNanos() >= 0);
-    ticket.release(nowNanos);
+    ticket.release();
     Answer result =
         switch (best.finding()) {
           case Finding.Ranked ranked -> {

@@ -18,9 +18,14 @@ class AdmissionTest {
   private final World world = new World(1);
   private final Loop loop = world.machine("coordinator").start().loop();
   private long queueNanos;
+  private long replies;
   private final Admission admission =
       new Admission(
-          loop, () -> queueNanos, new LateRisk(loop), new Outcomes(new SimpleMeterRegistry()));
+          loop,
+          () -> queueNanos,
+          this::replies,
+          new LateRisk(loop),
+          new Outcomes(new SimpleMeterRegistry()));
 
   /** How long each query waited to start. */
   private final List<Long> waits = new ArrayList<>();
@@ -36,8 +41,8 @@ class AdmissionTest {
     world.runFor(TIMEOUT);
     assertThat(waits).hasSize(256).allMatch(wait -> wait < 50 * MILLIS);
 
-    offer(10_000, TIMEOUT);
-    assertThat(refused).isBetween(9_000, 10_000 - 256);
+    offer(1_000, TIMEOUT);
+    assertThat(refused).isBetween(1_000 - 256 - 64, 1_000 - 256);
     assertThat(admission.admitsSearch(0, TIMEOUT)).as("before it is parsed").isFalse();
   }
 
@@ -45,8 +50,6 @@ class AdmissionTest {
   void aQueryThatCannotStartInTimeIsRefusedRatherThanLeftPartial() {
     takes = _ -> 200 * MILLIS;
     offer(100, TIMEOUT);
-    world.runFor(MILLIS);
-    queueNanos = 120 * MILLIS;
     world.runFor(TIMEOUT / 2 + MILLIS);
 
     assertThat(waits).hasSize(64);
@@ -70,7 +73,7 @@ class AdmissionTest {
   @Test
   void soDoesADataNodesRefusalOfAnother() {
     admission.submit(
-        loop.nanos() + TIMEOUT, loop, ticket -> ticket.noteShed(loop.nanos()), () -> {});
+        loop.nanos() + TIMEOUT, loop, ticket -> ticket.noteShed(loop.nanos()), _ -> {});
     world.runFor(TIMEOUT);
     assertThat(admission.isOverloaded()).isTrue();
 
@@ -195,7 +198,7 @@ class AdmissionTest {
     }
 
     assertThat(waits).as("of the 2,000 that it can serve").hasSizeGreaterThan(1_900);
-    assertThat(freeNanos[0] - world.nanos()).isLessThan(100 * MILLIS);
+    assertThat(freeNanos[0] - world.nanos()).isLessThan(80 * MILLIS);
   }
 
   @Test
@@ -307,14 +310,24 @@ class AdmissionTest {
 
   private void offer(int queries, long timeoutNanos) {
     for (int i = 0; i < queries; i++) {
-      admission.submit(loop.nanos() + timeoutNanos, loop, this::start, () -> refused++);
+      admission.submit(loop.nanos() + timeoutNanos, loop, this::start, _ -> refused++);
     }
   }
 
   private void start(Admission.Ticket ticket) {
     waits.add(loop.nanos() - ticket.arrivedNanos());
     long nanos = Math.min(takes.applyAsLong(world.nanos()), ticket.deadlineNanos() - loop.nanos());
-    loop.schedule(nanos, () -> ticket.release(loop.nanos()));
+    loop.schedule(
+        nanos,
+        () -> {
+          replies++;
+          ticket.release();
+        });
+  }
+
+  /** The shards are heard when a query ends, and while they tell of a queue. */
+  private long replies() {
+    return queueNanos > 0 ? ++replies : replies;
   }
 
   private long admittedPuts() {

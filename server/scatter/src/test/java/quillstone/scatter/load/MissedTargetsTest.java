@@ -30,11 +30,20 @@ class MissedTargetsTest {
   }
 
   @Test
-  @KnownBug("a-flood-makes-some-admitted-searches-partial")
   void aFloodLeavesNoAdmittedSearchPartial() {
     double goodput = 1_180;
 
     Surge surge = Surge.of(Shape.of(12, 20), Trial.LOAD * goodput, 3 * goodput, 3, SEED);
+
+    assertThat(surge.partial()).as("of the admitted").isZero();
+  }
+
+  @Test
+  @KnownBug("a-slight-overload-makes-some-searches-partial")
+  void norDoesASlightOverload() {
+    double goodput = 1_180;
+
+    Surge surge = Surge.of(Shape.of(12, 20), Trial.LOAD * goodput, 1.2 * goodput, 3, SEED);
 
     assertThat(surge.partial()).as("of the admitted").isZero();
   }

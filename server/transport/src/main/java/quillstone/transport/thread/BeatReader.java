@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has one event loop read its sockets on a {@link SocketBeat}. Between beats it rests: tasks and
- * timers wake it, so answers leave at once, but packets do not. A long beat has several rests. Owned by that loop.
+ * timers wake it, so answers leave at once, but packets do not. A long beat has several rests.
+ * Owned by that loop.
  */
 final class BeatReader implements IoHandler {
   private static final FastThreadLocal<BeatReader> CURRENT = new FastThreadLocal<>();

@@ -12,8 +12,8 @@ import quillstone.model.runtime.Beat;
 import quillstone.model.runtime.Loop;
 
 /**
- * The beat of the threads that serve clients. Each reads what is left in its sockets at every multiple of the
- * period, and the last to finish hands over what all have read. Thread-safe.
+ * The beat of the threads that serve clients. Each reads what is left in its sockets at every
+ * multiple of the period, and the last to finish hands over what all have read. Thread-safe.
  */
 public final class SocketBeat implements Beat {
   /** A client that has named a short timeout is expected to do so again for this long. */
@@ -96,7 +96,9 @@ public final class SocketBeat implements Beat {
     }
   }
 
-  /** Notes a request's own timeout. After one that a rest could use up, no thread rests for a time. */
+  /**
+   * Notes a request's own timeout. After one that a rest could use up, no thread rests for a time.
+   */
   public void noteTimeout(long nanos) {
     if (nanos < BeatPacer.LONGEST_NANOS) {
       hurriedUntilNanos = System.nanoTime() + HURRY_NANOS;

@@ -122,9 +122,7 @@ class SocketBeatTest {
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel channel) {
-            channel
-                .pipeline()
-                .addLast(new Echo(answering.get()));
+            channel.pipeline().addLast(new Echo(answering.get()));
           }
         };
     InetAddress host = InetAddress.getLoopbackAddress();

@@ -226,9 +226,7 @@ public final class Workload {
   }
 
   private long timeoutNanos(Client client) {
-    return mustServe.test(client.node().id())
-        ? FULL_TIMEOUT_NANOS
-        : dice.nanos(timeout);
+    return mustServe.test(client.node().id()) ? FULL_TIMEOUT_NANOS : dice.nanos(timeout);
   }
 
   private <T> void demand(Client client, CompletableFuture<T> answer, Predicate<T> served) {
