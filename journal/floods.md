@@ -6,7 +6,7 @@ One rule served both cases, and was wrong for each. Searches that ran out of tim
 
 **The design.** `Demand` compares what is offered with the peak of what was served in the last 5 s. Only in a flood, or when a queue has stood for a second and the *usual* search is slow, do late searches lower the aim. [The manual](../docs/internals/admission.md#at-the-coordinator) has the table.
 
-Every figure below is simulated, with the real askers. Rows follow one another, and the code beneath them changed a little meanwhile.
+The figures of the next two sections are simulated, with the real askers. Rows follow one another, and the code beneath them changed a little meanwhile.
 
 ## Floods
 
@@ -47,6 +47,23 @@ With five leaves losing about two fifths of their time, three of them in one cop
 Behind a survivor that is far too slow for a second, the line then outlasted the pause by 150 ms and 1.1% were partial, both past the limits of `PeakTest`. So the line now shortens over 700 ms of crowding, and the slack ends at 70% of the time in place of 75%. That gave 26 ms and 0.26%.
 
 **In the model most of the spared refusals become partial answers.** The gain is largest where machines have room: at 33,000 a second with one pause of two replicas, twelve seeds missed 2.4% in place of 3.8%.
+
+## On real processes
+
+`perf/scripts/overload --cores 2 --docs 100000 --rates 6000,8000,21000 --warm-up 45 --seconds 12 --driver --no-throttling`, on a machine of 32 cores that ran nothing else. `7e9c64fe` and the new build took three turns each. Both have [the lean margin](the-margin.md). Goodput was about 6,000, which only one run of the old build met: so short a warm-up may leave nodes compiling.
+
+| offered | | before | after |
+| --- | --- | --- | --- |
+| 21,000 | Complete in time, a second | 4,116; 4,325; 5,968 | 4,844; 5,011; 7,069 |
+| | Partial, of 252,000 | 744; 755; 908 | 255; 350; 390 |
+| | Late | 2,753; 714; 383 | **757; 12; 17** |
+| 8,000 | Complete in time, a second | 6,027; 6,457; 7,292 | 6,222; 6,866; 7,328 |
+| | Partial, of 96,000 | 2,945; 1,797; 1,346 | 2,846; **4,866**; 1,648 |
+| | Late | 35; 289; 6 | **195; 274; 328** |
+| 6,000 | Good | 96.5; 96.9; 99.99% | 98.3; 97.1; 98.5% |
+| | Late, of 72,000 | 14; 0; 0 | 4; **241**; 14 |
+
+In the flood the new build served 81% of goodput or more, where the old served 69%. **The aim of no late answer is missed.** By the nodes' own clocks every late response of the new build was a 429. Just past capacity more were late than before. We guess that a longer line leaves more searches near their deadline when a node stalls, and did not trace it. The host waited more in the old build's runs, which favours the new one.
 
 ## Wrong guesses
 

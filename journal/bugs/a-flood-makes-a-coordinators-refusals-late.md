@@ -10,4 +10,6 @@ A higher priority for the HTTP threads looked better in two runs without the reh
 
 Repeated runs show that those fixes made no more responses late, but [halved the searches that a saturated thread serves](short-rounds-halve-what-a-flooded-coordinator-serves.md).
 
+[Stricter admission in a flood](../floods.md#on-real-processes) took the late responses at three and a half times goodput from 383 to 2,753 in 252,000 down to 12 to 757. It ended none of the causes above.
+
 **Test.** `SearchApiTest.aSearchIsRefusedInTimeWhileItsLoopIsBusyWithOthers`, a known bug. It holds the thread up in place of a flood.

@@ -12,4 +12,4 @@
 
 **Tests.** `MissedTargetsTest.aFloodLeavesNoAdmittedSearchPartial`. `AdmissionTest` has its tight bounds on a burst and on a queue again, and refusal before any queue is reported.
 
-**Cost.** In a flood the model serves 97 to 105% of its goodput, as before. [A slight overload](a-slight-overload-makes-some-searches-partial.md) still has partial answers.
+**Cost.** In a flood the model serves 97 to 105% of its goodput, as before. [A slight overload](a-slight-overload-makes-some-searches-partial.md) still has partial answers, and real nodes of two cores have a third of what they had in a flood.

@@ -8,9 +8,13 @@ enum Refusal {
   WAITED("the search waited for half of its time behind others"),
   TOO_LATE("the search's turn came with too little time left to finish it");
 
-  final Answer answer;
+  private final String reason;
 
   Refusal(String reason) {
-    answer = new Answer.Overloaded(reason);
+    this.reason = reason;
+  }
+
+  Answer answer() {
+    return new Answer.Overloaded(reason);
   }
 }
