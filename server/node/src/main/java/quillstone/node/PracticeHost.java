@@ -7,11 +7,10 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import quillstone.engine.IndexRouter;
 import quillstone.engine.UnnoticedStore;
+import quillstone.index.io.BlockPool;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
-import quillstone.model.runtime.Disk;
-import quillstone.model.runtime.HeapAccount;
 import quillstone.model.store.StoreSize;
 import quillstone.node.practice.Backstage;
 import quillstone.node.practice.Practice;
@@ -23,7 +22,6 @@ final class PracticeHost implements Practice.Host {
   private static final long LEAST_DOCUMENTS = 10_000;
 
   private static final long LEAST_HEAP_BYTES = 500 << 20;
-  private static final long DISK_BYTES = 256 << 20;
   private static final int REPLICAS = 3;
 
   private final NodeConfig config;
@@ -62,7 +60,7 @@ final class PracticeHost implements Practice.Host {
     List<NodeId> others =
         membersWith(Role.DATA).stream().filter(id -> !id.equals(config.self().id())).toList();
     return !config.self().has(Role.COORDINATOR)
-        && hasRoom()
+        && hasRoomToBegin()
         && (isWorthwhile() || showsEnough(anyOf(others)));
   }
 
@@ -82,14 +80,17 @@ final class PracticeHost implements Practice.Host {
   }
 
   @Override
-  public boolean hasRoom() {
-    try {
-      Disk.Space space = Disk.Space.of(machine.folder().device());
-      return space.freeBytes() - 2 * space.reserveBytes() > DISK_BYTES
-          && !HeapAccount.OF_PROCESS.isCrowded();
-    } catch (IOException _) {
-      return false;
-    }
+  public boolean hasRoomToBegin() {
+    return room().sufficesToBegin();
+  }
+
+  @Override
+  public boolean hasRoomToGoOn() {
+    return room().sufficesToGoOn();
+  }
+
+  private PracticeRoom room() {
+    return PracticeRoom.measure(BlockPool.ofProcess(), config.data());
   }
 
   @Override

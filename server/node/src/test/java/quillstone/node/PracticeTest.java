@@ -86,7 +86,12 @@ class PracticeTest {
     }
 
     @Override
-    public boolean hasRoom() {
+    public boolean hasRoomToBegin() {
+      return true;
+    }
+
+    @Override
+    public boolean hasRoomToGoOn() {
       return true;
     }
 

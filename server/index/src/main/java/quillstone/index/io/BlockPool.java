@@ -140,6 +140,11 @@ public final class BlockPool {
     return bytes <= targetBytes() - usedBytes.get();
   }
 
+  /** What its budget would leave if every section were whole. It may be negative. */
+  public long unwantedBytes() {
+    return budgetBytes - usedBytes.get() - lackingBytes();
+  }
+
   /** Whether it is full, or nearly so. */
   boolean isCrowded() {
     return !hasRoomFor(targetBytes() / 8);

@@ -31,26 +31,45 @@ final class MemoryGroups {
   /** Version 1 has no word for no limit, only a number above this. */
   private static final long UNLIMITED = 1L << 60;
 
-  private final List<Path> folders = new ArrayList<>();
+  private final List<Path> folders;
   private final Names names;
 
   /** Takes the root of the file system. */
   MemoryGroups(Path root) {
-    List<String> lines = linesOf(root.resolve("proc/self/cgroup"));
-    boolean old = lines.stream().anyMatch(line -> line.contains(":memory:/"));
-    names = old ? V1 : V2;
-    Path top = root.resolve(old ? "sys/fs/cgroup/memory" : "sys/fs/cgroup");
+    names = isVersionOne(groupsIn(root), "memory") ? V1 : V2;
+    folders = foldersOf(root, "memory", names.usage);
+  }
+
+  /** The process's groups of one controller that have the file, from its own upwards. */
+  static List<Path> foldersOf(Path root, String controller, String file) {
+    List<String> lines = groupsIn(root);
+    boolean old = isVersionOne(lines, controller);
+    Path top = root.resolve(old ? "sys/fs/cgroup/" + controller : "sys/fs/cgroup");
+    var folders = new ArrayList<Path>();
     for (String line : lines) {
-      if (old ? line.contains(":memory:/") : line.startsWith("0::/")) {
+      if (old ? isOf(line, controller) : line.startsWith("0::/")) {
         // A container may see its own group at the top, under the name that the host has for it.
         Path own = top.resolve(line.substring(line.indexOf('/') + 1)).normalize();
         for (Path each = own; each != null && each.startsWith(top); each = each.getParent()) {
-          if (Files.exists(each.resolve(names.usage))) {
+          if (Files.exists(each.resolve(file))) {
             folders.add(each);
           }
         }
       }
     }
+    return folders;
+  }
+
+  private static List<String> groupsIn(Path root) {
+    return linesOf(root.resolve("proc/self/cgroup"));
+  }
+
+  private static boolean isVersionOne(List<String> lines, String controller) {
+    return lines.stream().anyMatch(line -> isOf(line, controller));
+  }
+
+  private static boolean isOf(String line, String controller) {
+    return line.contains(":" + controller + ":/");
   }
 
   /** False if they are not mounted in the usual place. */
@@ -92,7 +111,7 @@ final class MemoryGroups {
     return Math.max(0, taken);
   }
 
-  private static long numberIn(Path file, long otherwise) {
+  static long numberIn(Path file, long otherwise) {
     return linesOf(file).stream()
         .filter(line -> !line.equals("max"))
         .mapToLong(Long::parseLong)

@@ -33,8 +33,13 @@ public final class Practice {
     /** Whether others could take all of its searches while it practises. It may block. */
     boolean mayStandBack();
 
-    /** Whether its heap and its disk can spare what a stage takes. */
-    boolean hasRoom();
+    /**
+     * Whether it can spare all the memory, disk, files and threads that a stage may come to take.
+     */
+    boolean hasRoomToBegin();
+
+    /** Whether a margin of each is left beside an open stage. */
+    boolean hasRoomToGoOn();
 
     /** Changes with each search that it takes any part in. Any thread may ask, and often. */
     double searches();
@@ -87,12 +92,18 @@ public final class Practice {
     var workload = new Workload(backstage);
     while (!timetable.isOver()) {
       follow(workload);
-      if (timetable.mayBegin() && host.hasRoom()) {
-        Throwable failure = runSession(workload);
-        if (failure != null) {
-          LOG.warn("The practice failed, so the first searches may be slow", failure);
-          return;
-        }
+      if (!timetable.mayBegin()) {
+        continue;
+      }
+      if (!host.hasRoomToBegin()) {
+        // With no practice, only searches can warm it.
+        standingBack.end();
+        continue;
+      }
+      Throwable failure = runSession(workload);
+      if (failure != null) {
+        LOG.warn("The practice failed, so the first searches may be slow", failure);
+        return;
       }
     }
   }
@@ -105,7 +116,7 @@ public final class Practice {
     while (session.isAlive()
         && backstage.failure() == null
         && !timetable.mustEnd()
-        && host.hasRoom()) {
+        && host.hasRoomToGoOn()) {
       follow(workload);
     }
     Throwable failure = backstage.failure();
