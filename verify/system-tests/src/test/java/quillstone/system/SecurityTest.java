@@ -251,21 +251,21 @@ class SecurityTest {
 
   @Test
   void aLimitedKeyIsNotToldWhoseFilterItsNewFieldWouldSpoil() throws IOException {
-    quillstone("credentials", "--out", credentials, "--key", "clerk=write:bids").expectSuccess();
+    quillstone("credentials", "--out", credentials, "--key", "bidder=write:bids").expectSuccess();
     try (var admin = client(key("admin"));
-        var clerk = client(key("clerk"))) {
+        var bidder = client(key("bidder"))) {
       String bids = "{'aliases': {'merger': {'filter': {'term': {'target': 'zorba'}}}}}";
       assertThat(admin.send(write("PUT", "/bids", bids)).join().ok()).isTrue();
       await()
           .atMost(PATIENCE)
-          .until(() -> clerk.send(write("PUT", "/bids/_doc/1", "{}")).join().ok());
+          .until(() -> bidder.send(write("PUT", "/bids/_doc/1", "{}")).join().ok());
 
       for (Request put :
           List.of(
               write("PUT", "/bids/_doc/2", "{'target': 7}"),
               write("POST", "/bids/_update/1", "{'doc': {'target': 7}}"),
               write("POST", "/bids/_bulk", "{'index': {}}\n{'target': 7}\n"))) {
-        assertThat(clerk.send(put).join().json().toString())
+        assertThat(bidder.send(put).join().json().toString())
             .contains("[target]")
             .doesNotContain("merger", "zorba");
         assertThat(admin.send(put).join().json().toString()).contains("merger");
