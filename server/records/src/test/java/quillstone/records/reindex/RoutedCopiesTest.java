@@ -28,9 +28,15 @@ class RoutedCopiesTest {
     assertThat(cluster.texts(b)).containsEntry("x", "theirs");
 
     delete(b, "theirs");
+    assertThatThrownBy(() -> cluster.catchUp(cluster.edge(a, b), Step.FOLLOW))
+        .hasMessageContaining("written in both");
+
     put(b, "ours");
+    cluster.catchUp(cluster.edge(a, b), Step.FOLLOW);
+    cluster.write(a, "x", "ours, amended");
+    route(a, "ours", "ours, amended");
     swap(a, b);
-    assertThat(cluster.texts(b)).containsEntry("x", "ours");
+    assertThat(cluster.texts(b)).containsEntry("x", "ours, amended");
   }
 
   @Test

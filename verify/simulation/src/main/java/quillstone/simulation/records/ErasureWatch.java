@@ -144,7 +144,7 @@ public final class ErasureWatch {
             group.shards().contains(key.shard()) && store.holds(key.shard())
                 ? store.peek(key).head()
                 : Head.absent(key);
-        if (head.version().takenDown() && head.version().external() < Receipt.ERASED_VERSION) {
+        if (head.version().hasOpenReceipt()) {
           return "the receipt of " + key + " does not say erased";
         }
         NodeId holder = head.version().takenDown() ? holderOf(key) : null;

@@ -1,0 +1,31 @@
+# The changed tests of the work at the limits
+
+A helper, a model, that wrote none of them read every change to an existing test, mutant and checker from e7934181 to 805d57c7, and asked whether each is as strict as before.
+
+## Made strict again
+
+| test | what had slipped | now |
+| --- | --- | --- |
+| `RoutedCopiesTest.aSwapSparesWhatAnotherRoutingPutIntoTheCopy` | It wrote into the copy the very text that it then looked for, so the swap could carry nothing and pass. | It asserts the new refusal, and that the swap carries a later write. |
+| `ErasureWatch`, in the simulation | It took a reopened receipt for closed, and so would miss one that is never closed again. | It asks `hasOpenReceipt`. |
+| The load model's `ModelNode` | A node that was set to wait for its peers proved itself for nothing whenever a batch came without marks. | It waits in both cases, as it did. |
+
+## They ask something else, with reason
+
+- `ConsoleFiguresTest.aFacetCountsEveryIndexOfAnAliasOrIsNotOffered` asks less than the expected failure that it replaces: a facet whose field differs among an alias's indices is left out, not counted. No count is wrong, and the tester's script allows it.
+- `ServerTest.theConsoleCanBehindAProxyOverPlainHttp` sends the console's own header, since trusting `X-Forwarded-Host` would be a hole. Two refusals were added, and `AllowedOriginsTest` checks that no other site may send that header.
+- `BetweenTicksTest` and `RoutingTest` give marks 12 ms, not 60 and 20, since a batch no longer waits that long. `RoutingTest` now checks which evidence travels, which is stricter.
+- The load model takes the product's `Margin` in place of a copy of the old rule, so shards may get more time there, as they do in the product.
+- The simulation's challenges without marks are numbered and shown twice. Unnumbered evidence, as 0.6 sends it, is now shown only when a read of the marks fails.
+- `PeakStudy` charges for writes by their number. It is no test, and the yardstick's model keeps its tenth.
+
+## As strict or stricter
+
+- `WithoutControllersTest.theYardstickKeepsItsRate` has the rate, proof times, seed and limit of the expected failure that it was. `MissedTargetsTest.nearItsCapacity…` is still an expected failure, on three seeds.
+- `FitnessTest` reports unreached replicas from the coordinator, not from a data node, which never does so.
+- `ErasureAmongIndicesTest`, `RivalTakedownsTest`, `MovedAliasesTest`, `AbsentReplicaTest`, `HiddenDocumentsTest`, `QueryTermsTest`, `WidenedExclusionsTest`, `MatchFinderTest` and `FaultRunTest` assert what they did, and more.
+- `WideClusterTest`, `WordCountsTest`, `EvidenceReaderTest`, `PeakTest`, `EraserTest`, `LineageOracle`, `MemoryStore` and `RandomQueries` follow changed signatures or helpers. The other changes only add tests or arguments.
+- `BruteForce` completes lists of terms with the product's `TermLists`, but `AgainstBruteForceTest` also compares the totals with those of lists made afresh.
+- Five mutants were refitted, and each still makes its mistake. `peer-proof-is-skipped` now skips the proof where remembered pulls are judged.
+
+Three new cases of `PeakTest` use seeds that were picked for failing without their change, so they guard against its loss and measure nothing.
