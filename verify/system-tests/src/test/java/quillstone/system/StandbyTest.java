@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.Program;
@@ -237,6 +239,29 @@ class StandbyTest {
     assertThat(statusOf(first)).contains("site-b of " + held);
     standby("remove", held, "site-b").expectSuccess();
 
+    assertThat(statusOf(first)).doesNotContain(held);
+  }
+
+  @ParameterizedTest(name = "deleted since: {1}")
+  @CsvSource({"deeds, false", "wills, true"})
+  void orByTheNameThatItWasAddedUnder(String name, boolean deleted) {
+    List.of(name, name + "-new").forEach(this::fill);
+    add(name).expectSuccess();
+    String held = statusOf(second).replaceFirst("(?s).*(standby-" + name + "-\\w+).*", "$1");
+    calls.ok(
+        "POST /_aliases?lineage=separate",
+        "{'actions':[{'remove_index':{'index':'%s'}},{'add':{'index':'%1$s-new','alias':'%1$s'}}]}"
+            .formatted(name));
+    if (deleted) {
+      String listed = http.get("/_cat/indices").text();
+      calls.ok("DELETE /" + listed.replaceFirst("(?s).*(replaced-\\d+-" + name + ").*", "$1"), "");
+    }
+    assertThat(statusOf(first)).contains("site-b of " + held);
+    add(name).expectSuccess();
+
+    assertThat(standby("remove", name, "site-b").expectSuccess()).doesNotContain(held);
+    assertThat(statusOf(first)).contains(held);
+    assertThat(standby("remove", name, "site-b").expectSuccess()).contains(held);
     assertThat(statusOf(first)).doesNotContain(held);
   }
 

@@ -10,8 +10,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +27,7 @@ import quillstone.cli.text.Terminal;
 import quillstone.client.Client;
 import quillstone.client.Request;
 import quillstone.client.Response;
+import quillstone.model.schema.Standby;
 
 /** Keeps an index's takedowns at a second site. */
 @Command(
@@ -41,7 +43,6 @@ public final class StandbyCommand {
   static final String STATUS = "/_standby";
 
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final int MAX_NAME_IN_INDEX = 200;
 
   /** Whether a takedown's answer waits for the standby. */
   enum Mode {
@@ -154,11 +155,7 @@ public final class StandbyCommand {
     /** Each link gets a new index, so that no other cluster's takedowns ever mix with its own. */
     private static String prepare(Client second, String cluster, String collection)
         throws IOException {
-      String index =
-          "standby-%s-%s"
-              .formatted(
-                  collection.substring(0, Math.min(collection.length(), MAX_NAME_IN_INDEX)),
-                  HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt()));
+      String index = Standby.Link.indexFor(collection, ThreadLocalRandom.current().nextInt());
       ObjectNode definition = object();
       definition.putObject("settings").put("number_of_shards", 1);
       var _ = Connection.expectOk(second.send(write("PUT", "/" + index, definition)).join());
@@ -269,10 +266,11 @@ public final class StandbyCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       try (var session = new Session(connection, /* mayBeDeleted= */ true)) {
-        JsonNode status = session.insist(Request.read(STATUS)).json();
+        Map<JsonNode, JsonNode> gone = namesakesByIndex(session);
         String target = pathOf(session, name) + "?unreachable=" + unreachable;
         session.insist(Request.write("DELETE", target, new byte[0]));
-        for (JsonNode each : find(status, session.collection(), name)) {
+        gone.keySet().removeAll(namesakesByIndex(session).keySet());
+        for (JsonNode each : gone.values()) {
           say(
               (each.path("suspended").asBoolean()
                       ? "%s is no standby of this cluster any more. Keep its index, %s, if this is a copy of a cluster that still uses it."
@@ -281,6 +279,17 @@ public final class StandbyCommand {
         }
       }
       return 0;
+    }
+
+    private Map<JsonNode, JsonNode> namesakesByIndex(Session session)
+        throws IOException, InterruptedException {
+      var found = new LinkedHashMap<JsonNode, JsonNode>();
+      for (JsonNode each : session.insist(Request.read(STATUS)).json().required("standbys")) {
+        if (each.path("name").asText().equals(name)) {
+          found.put(each.at("/link/index"), each);
+        }
+      }
+      return found;
     }
   }
 

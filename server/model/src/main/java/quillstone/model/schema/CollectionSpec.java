@@ -51,6 +51,11 @@ public record CollectionSpec(
     return new CollectionSpec(kept, shardCount, mapping, firstShard);
   }
 
+  /** Whether the name is of the form that {@link #replaced} gives. */
+  public static boolean isNameOfReplaced(String name) {
+    return name.matches(REPLACED + "\\d+-.+");
+  }
+
   /** Whether it has the same shards, and the same name unless either has been replaced. */
   public boolean isSameCollectionAs(CollectionSpec other) {
     return shards().equals(other.shards())

@@ -1,9 +1,11 @@
 package quillstone.model.schema;
 
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
@@ -44,6 +46,23 @@ public record Standby(
       String cluster,
       String index,
       String indexUuid) {
+    private static final int MAX_NAME_IN_INDEX = 200;
+
+    /** The name of a new index at the second site, for a standby that is added under this name. */
+    public static String indexFor(String collection, int serial) {
+      return stemOf(collection) + HexFormat.of().toHexDigits(serial);
+    }
+
+    private static String stemOf(String collection) {
+      int kept = Math.min(collection.length(), MAX_NAME_IN_INDEX);
+      return "standby-" + collection.substring(0, kept) + "-";
+    }
+
+    /** Whether {@link #indexFor} has named its index after this name. */
+    public boolean wasAddedUnder(String collection) {
+      return index.matches(Pattern.quote(stemOf(collection)) + "\\p{XDigit}{8}");
+    }
+
     /** Tells its index from any other. */
     public String id() {
       return cluster + "/" + indexUuid;

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import quillstone.api.index.ControlFailures;
 import quillstone.api.index.IndexJson;
 import quillstone.api.index.IndexNames;
@@ -46,8 +48,8 @@ public record StandbyApi(
 
   public List<Route> routes() {
     return List.of(
-        Route.of("PUT", "/{index}/_standby/{name}", Access.ADMIN, on(this::set)),
-        Route.of("DELETE", "/{index}/_standby/{name}", Access.ADMIN, on(this::remove))
+        Route.of("PUT", "/{index}/_standby/{name}", Access.ADMIN, on(StandbyApi::memberOf, this::set)),
+        Route.of("DELETE", "/{index}/_standby/{name}", Access.ADMIN, on(StandbyApi::memberToRemoveFrom, this::remove))
             .taking("unreachable"),
         Route.of(
             "GET",
@@ -63,13 +65,13 @@ public record StandbyApi(
   }
 
   /** A deleted index keeps its standbys, as it does its takedowns. */
-  private Route.Handler on(BiFunction<Request, CollectionEntry, CompletableFuture<?>> change) {
+  private Route.Handler on(BiFunction<Request, IndexNames, CollectionEntry> member, BiFunction<Request, CollectionEntry, CompletableFuture<?>> change) {
     return request ->
         indices.withConfirmed(
             request,
             names ->
                 change
-                    .apply(request, memberOf(request, names))
+                    .apply(request, member.apply(request, names))
                     .thenApply(_ -> Response.acknowledged())
                     .exceptionally(ControlFailures::explain));
   }
@@ -78,12 +80,34 @@ public record StandbyApi(
   private static CollectionEntry memberOf(Request request, IndexNames names) {
     String name = request.parameters().required("index");
     CollectionCatalog catalog = names.catalog();
-    return catalog.offsite().standbys().stream()
-        .filter(each -> each.link().index().equals(name) && request.caller().indices().isEmpty())
-        .filter(each -> StandbyWatch.namesOf(each, catalog).isEmpty())
+    return nameless(request, catalog)
+        .filter(each -> each.link().index().equals(name))
         .map(each -> catalog.membersOf(each.lineage()).getLast())
         .findFirst()
         .orElseGet(() -> names.withTakedownsOf(name, request.caller()).entry());
+  }
+
+  /** It is also removed by the name that it was added under, unless that leads to a namesake. */
+  private static CollectionEntry memberToRemoveFrom(Request request, IndexNames names) {
+    CollectionEntry member = memberOf(request, names);
+    CollectionCatalog catalog = names.catalog();
+    Predicate<Standby> meant = each -> each.name().equals(request.parameters().required("name"));
+    if (catalog.standbysOf(member.id()).stream().anyMatch(meant)) {
+      return member;
+    }
+    return nameless(request, catalog)
+        .filter(meant)
+        .filter(each -> each.link().wasAddedUnder(request.parameters().required("index")))
+        .map(each -> catalog.membersOf(each.lineage()).getLast())
+        .findFirst()
+        .orElse(member);
+  }
+
+  /** The standbys whose lineages have no name left. A limited key gets none. */
+  private static Stream<Standby> nameless(Request request, CollectionCatalog catalog) {
+    return catalog.offsite().standbys().stream()
+        .filter(_ -> request.caller().indices().isEmpty())
+        .filter(each -> StandbyWatch.namesOf(each, catalog).isEmpty());
   }
 
   private CompletableFuture<?> set(Request request, CollectionEntry member) {

@@ -1,6 +1,7 @@
 package quillstone.records.lineage;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quillstone.model.schema.CollectionSpec.isNameOfReplaced;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -80,16 +81,20 @@ public final class StandbyWatch {
     Gauge.builder("quillstone.standby.broken.links", () -> obstacles.size()).register(meters);
   }
 
-  /** The names that lead, or last led, to its lineage and no other. */
+  /**
+   * The names that lead, or last led, to its lineage and no other. That under which a replaced
+   * index is kept counts only while the index is open.
+   */
   public static List<String> namesOf(Standby standby, CollectionCatalog catalog) {
     Stream<String> present =
         catalog.byName().entrySet().stream()
             .filter(
                 it -> it.getValue().stream().allMatch(each -> each.lineage() == standby.lineage()))
+            .filter(it -> !isNameOfReplaced(it.getKey()) || !it.getValue().getFirst().shut())
             .map(Map.Entry::getKey);
     Stream<String> former =
         catalog.formerNames().entrySet().stream()
-            .filter(it -> it.getValue() == standby.lineage())
+            .filter(it -> it.getValue() == standby.lineage() && !isNameOfReplaced(it.getKey()))
             .map(Map.Entry::getKey);
     return Stream.concat(present, former).toList();
   }
