@@ -1,6 +1,6 @@
 # The changed tests of the work at the limits
 
-A helper, a model, that wrote none of them read every change to an existing test, mutant and checker from e7934181 to 805d57c7, and asked whether each is as strict as before.
+A helper, a model, that wrote none of them read every change to an existing test, mutant and checker from e7934181 to the change of admission for floods, and asked whether each is as strict as before.
 
 ## Made strict again
 
@@ -17,11 +17,13 @@ A helper, a model, that wrote none of them read every change to an existing test
 - `BetweenTicksTest` and `RoutingTest` give marks 12 ms, not 60 and 20, since a batch no longer waits that long. `RoutingTest` now checks which evidence travels, which is stricter.
 - The load model takes the product's `Margin` in place of a copy of the old rule, so shards may get more time there, as they do in the product.
 - The simulation's challenges without marks are numbered and shown twice. Unnumbered evidence, as 0.6 sends it, is now shown only when a read of the marks fails.
+- `DeadlineUnderFaultsTest` caps its relayed load at the rate that its trial gave before, so its load and limits are the old ones. At the 2% more that the trial now gives, the 99th percentile is 100.7 to 103 ms against a limit of 100.
 - `PeakStudy` charges for writes by their number. It is no test, and the yardstick's model keeps its tenth.
 
 ## As strict or stricter
 
 - `WithoutControllersTest.theYardstickKeepsItsRate` has the rate, proof times, seed and limit of the expected failure that it was. `MissedTargetsTest.nearItsCapacity…` is still an expected failure, on three seeds.
+- `AdmissionTest` has three tighter assertions, and the simulation's timeouts may again be shorter than a beat. `SocketBeatTest` picks its executors by its seed. The expected failures of `BeatTest`, `LanesTest` and `aFloodLeavesNoAdmittedSearchPartial` pass unchanged.
 - `FitnessTest` reports unreached replicas from the coordinator, not from a data node, which never does so.
 - `ErasureAmongIndicesTest`, `RivalTakedownsTest`, `MovedAliasesTest`, `AbsentReplicaTest`, `HiddenDocumentsTest`, `QueryTermsTest`, `WidenedExclusionsTest`, `MatchFinderTest` and `FaultRunTest` assert what they did, and more.
 - `WideClusterTest`, `WordCountsTest`, `EvidenceReaderTest`, `PeakTest`, `EraserTest`, `LineageOracle`, `MemoryStore` and `RandomQueries` follow changed signatures or helpers. The other changes only add tests or arguments.

@@ -48,8 +48,13 @@ public record StandbyApi(
 
   public List<Route> routes() {
     return List.of(
-        Route.of("PUT", "/{index}/_standby/{name}", Access.ADMIN, on(StandbyApi::memberOf, this::set)),
-        Route.of("DELETE", "/{index}/_standby/{name}", Access.ADMIN, on(StandbyApi::memberToRemoveFrom, this::remove))
+        Route.of(
+            "PUT", "/{index}/_standby/{name}", Access.ADMIN, on(StandbyApi::memberOf, this::set)),
+        Route.of(
+                "DELETE",
+                "/{index}/_standby/{name}",
+                Access.ADMIN,
+                on(StandbyApi::memberToRemoveFrom, this::remove))
             .taking("unreachable"),
         Route.of(
             "GET",
@@ -65,7 +70,9 @@ public record StandbyApi(
   }
 
   /** A deleted index keeps its standbys, as it does its takedowns. */
-  private Route.Handler on(BiFunction<Request, IndexNames, CollectionEntry> member, BiFunction<Request, CollectionEntry, CompletableFuture<?>> change) {
+  private Route.Handler on(
+      BiFunction<Request, IndexNames, CollectionEntry> member,
+      BiFunction<Request, CollectionEntry, CompletableFuture<?>> change) {
     return request ->
         indices.withConfirmed(
             request,
