@@ -12,12 +12,19 @@ final class StandingBack {
   /** It is spared while it gets under this share of the most that it has got. */
   private static final double TRICKLE_SHARE = 0.25;
 
+  /**
+   * Searches that were under way reach it by then. Later ones are as new to its fellows, and its
+   * operator has seen it green and gone on to the next node.
+   */
+  private static final long LONGEST_QUIET_NANOS = SECONDS.toNanos(5);
+
   private static final long LONGEST_UNSPARED_NANOS = SECONDS.toNanos(5);
 
   /** A node of four cores needs half of it. A rolling restart waits meanwhile. */
   private static final long LONGEST_NANOS = SECONDS.toNanos(180);
 
   private boolean possible;
+  private long quietNanos;
   private long nanos;
   private long unsparedNanos;
   private double highestRate;
@@ -30,7 +37,12 @@ final class StandingBack {
 
   /** Takes a short while, whether searches came throughout it, and how many. */
   void note(long passedNanos, boolean searched, double searches) {
-    if (!possible || !(active || searched)) {
+    if (!possible) {
+      return;
+    }
+    if (!active && !searched) {
+      quietNanos += passedNanos;
+      possible = quietNanos < LONGEST_QUIET_NANOS;
       return;
     }
     double rate = searches / passedNanos;

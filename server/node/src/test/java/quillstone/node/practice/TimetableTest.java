@@ -86,6 +86,22 @@ class TimetableTest {
     assertThat(timetable.isFree()).isFalse();
   }
 
+  @Test
+  void aNodeThatStartedIdleYieldsToALaterBurstAndToWhatFollowsIt() {
+    var back = new StandingBack(true);
+    timetable = new Timetable(Timetable.MOST_REQUESTS, back);
+    pass(10);
+
+    searchedShare = 1;
+    searches = 1000;
+    pass(3);
+    searches = 50;
+    pass(3);
+
+    assertThat(back.isActive()).isFalse();
+    assertThat(timetable.isFree()).isFalse();
+  }
+
   private StandingBack startAmidSearches() {
     var back = new StandingBack(true);
     timetable = new Timetable(Timetable.MOST_REQUESTS, back);
