@@ -103,6 +103,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 ## Overload
 
 - [Requests that multiply, and the price of analysis](requests-that-multiply.md)
+- [Strict in a flood, and lenient in a fault](floods.md)
 - [One window and one queue](one-rule-for-overload.md)
 - [Ride out a pause: more places in the window, and shorter ticks](riding-out-a-pause.md)
 - [Admit by a window, with a place to wait](admission-window.md)
@@ -249,6 +250,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Checks side by side, each on cores of its own](checks-side-by-side.md)
 - [Mutants that name their tests](mutants-that-name-their-tests.md)
 - [Fault tests on busy machines](tests-on-busy-machines.md)
+- [The tests that changed with the work on the limits](changed-tests-at-the-limits.md)
 - [Making loosened tests strict again](loosened-tests.md)
 - [A layout that shows the design](layout.md)
 - [Every parameter is read, or cannot change the result](parameters-checked.md)

@@ -64,3 +64,34 @@ Traffic began a minute after the load. The second step, after five minutes of it
 - None of 5.5 million answers was wrong, 30 were audited at rest, and the canary checked 56,130.
 
 25,000 a second on leaves of four cores was not tried. It needs about 1,100 cores.
+
+## Depth: a tenth of the archive
+
+100 data machines of 4 cores in 10 racks, 10 coordinators of 4, 3 controllers of 2 and 6 drivers of 6, without TLS. 200 million documents in 100 shards, 6 writes for 100 queries, slow shards and pauses. The data nodes ran `1f87be0e`, and the coordinators `73073fc0`, which has the new admission. One cluster. The hosts stole 3% of the data machines' time, and 24% of the worst one's.
+
+`erase-within-seconds` was 1,200, a third of the default, so that every node would pass within the two steps. Traffic began two minutes after the load, and the first step two minutes later, with 20 segments on the median node.
+
+| at 10,000 a second, for 300 s | good | refused; partial; late | late by coordinators | median and p99, ms | nodes in a pass |
+| --- | --- | --- | --- | --- | --- |
+| First | 99.952% | 117; 1,229; 67 | 0.004% | 56, 151 | 66 |
+| Second | 99.967% | 112; 799; 64 | 0.004% | 57, 149 | 100 |
+
+**It is met in both.** Release 0.6 met it in two minutes of six, with no pass, on other hosts, so no single change can be credited. None of 6.7 million answers was wrong, and the canary checked 66,414. None was audited. Every miss has a cause: 53% were their coordinator's lateness, and nearly all the rest lacked a queued, slow or silent replica.
+
+| | took | the limit | half had finished | 90% | the last |
+| --- | --- | --- | --- | --- | --- |
+| The load, by loader | 582 s | 330 s: its processor time, on all 400 cores | 575 s | 582 s | 582 s |
+| A node's last pass of erasure, beside searches | | 135 s of one core | 307 s | 415 s | **615 s** |
+| A query, in cores of the data machines | 28 ms, of which 21 search | | | | |
+
+| cores of a data machine's 4 | load | 10,000 a second |
+| --- | --- | --- |
+| Searching | 0 | 2.06 |
+| Indexing, merging, erasing and logging | 1.66 | 0.34 |
+| The replica's loop | 0.24 | 0.14 |
+| Other work, and the network's tunnel | 0.57 | 0.28 |
+| Idle, waiting for the disk | 0.08 | 0.04 |
+| Idle, waiting for work | 1.37 | 1.02 |
+| Stolen | 0.08 | 0.12 |
+
+**The slowest pass overran the 600 s that this setting gives it.** The default gives 1,800 s. A pass yields to searches for the first quarter of its time, so its length grows with the setting. The median node wrote 11 GB for erasure during the steps.
