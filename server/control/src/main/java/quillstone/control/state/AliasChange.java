@@ -267,8 +267,13 @@ public final class AliasChange {
   private Set<Integer> writersSoFar(String name) {
     List<CollectionEntry> holders = formerHolders(name);
     var writers = new HashSet<>(without(lineagesSoFar(name), lineagesOf(holders)));
-    writers.addAll(
-        lineagesOf(holders.stream().filter(entry -> aliasOf(entry, name).tookWrites()).toList()));
+    List<CollectionEntry> recorded =
+        holders.stream().filter(entry -> aliasOf(entry, name).tookWrites()).toList();
+    // An alias that is meant for writes, yet has no writer on record, may be older than the record.
+    boolean unknown =
+        recorded.isEmpty()
+            && holders.stream().anyMatch(entry -> aliasOf(entry, name).writeIndex() != null);
+    writers.addAll(lineagesOf(unknown ? holders : recorded));
     Stream.ofNullable(writerAmong(holders, name)).forEach(writers::add);
     return writers;
   }

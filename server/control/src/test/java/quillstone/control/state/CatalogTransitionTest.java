@@ -16,6 +16,7 @@ import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.placement.Layout;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.schema.Alias;
@@ -292,6 +293,27 @@ class CatalogTransitionTest {
 
     assertThat(moves(add(next, "feed"))).containsExactly(leaving(0, next));
     assertThat(moves(add(0, "feed"), add(next, "feed"))).isEmpty();
+  }
+
+  @Test
+  void orIfItWasRolledOverBeforeItsWritersWereRecorded() {
+    int next = open("next");
+    var rollover = List.of(add(0, "feed"), new Alias.Add(next, "feed", "", true));
+    var old = new AliasChange(ledger.catalog(), rollover, 1, FeatureVersion.LINEAGE_HISTORY - 1);
+    var retirement = List.of(new Alias.Remove(0, "feed"), add(next, "feed"));
+    assertThat(new AliasChange(catalogAfter(old), retirement, 2).moves())
+        .containsExactly(leaving(0, next));
+
+    var unmarked = new AliasChange(catalogAfter(old), List.of(add(next, "feed")), 2);
+
+    assertThat(new AliasChange(catalogAfter(unmarked), retirement, 3).moves())
+        .containsExactly(leaving(0, next));
+    assertThat(unmarked.holders("feed"))
+        .allMatch(entry -> requireNonNull(entry.aliases().get("feed")).tookWrites());
+  }
+
+  private CollectionCatalog catalogAfter(AliasChange change) {
+    return ledger.catalog().withEntries(change.holders("feed"));
   }
 
   @Test
