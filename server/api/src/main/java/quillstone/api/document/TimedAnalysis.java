@@ -38,7 +38,8 @@ final class TimedAnalysis {
       Request request, Supplier<T> work, Function<T, CompletableFuture<R>> next) {
     T result = request.isOnLoop() ? AnalysisDeadline.ifQuick(work) : work.get();
     return result == null
-        ? CompletableFuture.supplyAsync(work, request.workers()).thenCompose(next)
+        ? CompletableFuture.supplyAsync(() -> next.apply(work.get()), request.workers())
+            .thenCompose(Function.identity())
         : next.apply(result);
   }
 
