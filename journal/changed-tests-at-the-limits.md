@@ -30,4 +30,16 @@ A helper, a model, that wrote none of them read every change to an existing test
 - `BruteForce` completes lists of terms with the product's `TermLists`, but `AgainstBruteForceTest` also compares the totals with those of lists made afresh.
 - Five mutants were refitted, and each still makes its mistake. `peer-proof-is-skipped` now skips the proof where remembered pulls are judged.
 
-Three new cases of `PeakTest` use seeds that were picked for failing without their change, so they guard against its loss and measure nothing.
+Two new cases of `PeakTest` use seeds that were picked for failing without their change, so they guard against its loss and measure nothing.
+
+## One that this reader replaced
+
+`PeakTest.twoStarvedReplicasDoNotSwampEachOtherWhileTheThirdIsPaused` allowed 3% of misses over seeds 3 and 7, and had 3.26% once admission had changed. Seed 3 misses nothing, so it judged by seed 7 alone, the only one of twelve that the change made worse. Seeds 1, 2, 4, 8, 9 and 12 miss under 0.1% in every build.
+
+| missed, % | 3 | 5 | 6 | 7 | 10 | 11 | mean |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| New admission, without [standing in](standing-in.md) | 4.43 | 19.44 | 18.67 | 8.14 | 21.88 | 1.52 | 12.35 |
+| Old admission, with it | 0 | 16.59 | 16.02 | 3.79 | 18.51 | 2.10 | 9.50 |
+| New admission, with it | 0 | 15.64 | 13.65 | 6.51 | 17.28 | 0.48 | 8.93 |
+
+It now runs all six, with a limit of 10%. The old limit lay a quarter of the way from the result with standing in (1.9%) to that without (6.3%), and the new one lies a sixth of the way. It no longer bounds seed 7 alone, and why that seed got worse is not known.

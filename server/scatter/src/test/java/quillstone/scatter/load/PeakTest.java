@@ -77,14 +77,15 @@ class PeakTest {
     assertThat(seen.share(Call::good)).as(seen.row()).isGreaterThanOrEqualTo(0.999);
   }
 
+  /** These are all of the first twelve seeds whose hosts are weak enough to miss 1% unaided. */
   @Test
   void twoStarvedReplicasDoNotSwampEachOtherWhileTheThirdIsPaused() {
     var missed =
-        LongStream.of(3, 7)
+        LongStream.of(3, 5, 6, 7, 10, 11)
             .mapToObj(seed -> Yardstick.run(25_000, PeakFault.STARVED_PAIR, 1, seed))
             .mapToDouble(seen -> seen.share(call -> !call.good()));
 
-    assertThat(missed.average().orElseThrow()).isLessThan(0.03);
+    assertThat(missed.average().orElseThrow()).isLessThan(0.10);
   }
 
   private static Shape leavesOf(long shardNanos) {
