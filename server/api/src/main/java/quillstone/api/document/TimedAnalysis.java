@@ -38,8 +38,8 @@ final class TimedAnalysis {
       Request request, Supplier<T> work, Function<T, CompletableFuture<R>> next) {
     T result = request.isOnLoop() ? AnalysisDeadline.ifQuick(work) : work.get();
     return result == null
-        ? CompletableFuture.supplyAsync(() -> next.apply(work.get()), request.workers())
-            .thenCompose(Function.identity())
+        ? CompletableFuture.completedFuture(work)
+            .thenComposeAsync(slow -> next.apply(slow.get()), request.workers())
         : next.apply(result);
   }
 
