@@ -2,6 +2,7 @@ package quillstone.scatter.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import quillstone.scatter.load.Clients.Call;
 import quillstone.testkit.KnownBug;
@@ -36,6 +37,17 @@ class MissedTargetsTest {
     Surge surge = Surge.of(Shape.of(12, 20), Trial.LOAD * goodput, 3 * goodput, 3, SEED);
 
     assertThat(surge.partial()).as("of the admitted").isZero();
+  }
+
+  @Test
+  @KnownBug("pauses-cost-searches-near-the-peak")
+  void twoStarvedReplicasMissLittleWhileTheThirdIsPaused() {
+    var missed =
+        LongStream.of(3, 7)
+            .mapToObj(seed -> Yardstick.run(25_000, PeakFault.STARVED_PAIR, 1, seed))
+            .mapToDouble(seen -> seen.share(call -> !call.good()));
+
+    assertThat(missed.average().orElseThrow()).isLessThan(0.03);
   }
 
   @Test
