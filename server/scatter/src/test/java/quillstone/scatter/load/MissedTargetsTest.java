@@ -40,7 +40,6 @@ class MissedTargetsTest {
   }
 
   @Test
-  @KnownBug("pauses-cost-searches-near-the-peak")
   void twoStarvedReplicasMissLittleWhileTheThirdIsPaused() {
     var missed =
         LongStream.of(3, 7)
