@@ -1,6 +1,7 @@
 package quillstone.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
 import static quillstone.control.Operator.PATIENCE_NANOS;
 
 import java.util.List;
@@ -15,6 +16,7 @@ import quillstone.control.state.Hold;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.document.Requester;
 
 /**
@@ -22,8 +24,13 @@ import quillstone.model.document.Requester;
  * overlap are never both made. Any thread may call it. A bad request fails with an {@link
  * IllegalArgumentException}.
  */
-public record Rollouts(ControlClient client, Requester requester) {
+public record Rollouts(ControlClient client, RollCall rollCall, Requester requester) {
   private static final int ATTEMPTS = 8;
+
+  /** Asks coordinators directly whether they are up. */
+  public interface RollCall {
+    CompletableFuture<List<NodeId>> silentAmong(List<NodeId> coordinators);
+  }
 
   /** The holds to be, or why they must stay as they are. */
   private record Decision(List<Hold> holds, Optional<String> objection) {}
@@ -52,6 +59,27 @@ public record Rollouts(ControlClient client, Requester requester) {
 
   /** Gives the node leave to stop, or says why it must wait. */
   public CompletableFuture<Optional<String>> askLeave(NodeId node, long untilMillis) {
+    return client
+        .leadersStatus(PATIENCE_NANOS)
+        .thenCompose(this::strayCoordinators)
+        .thenCompose(strays -> askLeave(node, untilMillis, strays));
+  }
+
+  /** Those that are up, and so may have clients, though the leader does not hear them. */
+  private CompletableFuture<List<NodeId>> strayCoordinators(ClusterStatus status) {
+    List<NodeId> absent =
+        status.nodes().stream()
+            .filter(node -> !node.alive() && !node.draining() && node.member().has(Role.COORDINATOR))
+            .map(node -> node.member().id())
+            .filter(node -> !StopRule.hasLeave(node, status.holds()))
+            .toList();
+    return rollCall
+        .silentAmong(absent)
+        .thenApply(silent -> absent.stream().filter(not(silent::contains)).toList());
+  }
+
+  private CompletableFuture<Optional<String>> askLeave(
+      NodeId node, long untilMillis, List<NodeId> strays) {
     return change(
         ATTEMPTS,
         status -> {
@@ -66,7 +94,7 @@ public record Rollouts(ControlClient client, Requester requester) {
           }
           return new Decision(
               with(new Hold(Hold.Kind.LEAVE, node.name(), untilMillis, own.process()), status),
-              new StopRule(own, status.nodes(), status.holds())
+              new StopRule(own, status.nodes(), status.holds(), strays)
                   .objectionAmong(client.state().groups(), client.controllerSet()));
         });
   }

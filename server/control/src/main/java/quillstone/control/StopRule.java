@@ -31,9 +31,16 @@ final class StopRule {
   private final Map<NodeId, Fitness> fitness = new TreeMap<>();
   private final List<NodeStatus> onLeave = new ArrayList<>();
   private final List<NodeStatus> all;
+  private final List<NodeId> strays;
 
-  StopRule(NodeStatus own, List<NodeStatus> nodes, List<Hold> holds) {
+  /**
+   * Judges by the leader's status.
+   *
+   * @param strays the coordinators that are up, but that the leader does not hear
+   */
+  StopRule(NodeStatus own, List<NodeStatus> nodes, List<Hold> holds, List<NodeId> strays) {
     this.own = own;
+    this.strays = strays;
     asker = own.member();
     all = nodes;
     for (NodeStatus node : nodes) {
@@ -42,7 +49,7 @@ final class StopRule {
       if (member.id().equals(asker.id())) {
         continue;
       }
-      if (holds.stream().anyMatch(hold -> hold.is(Hold.Kind.LEAVE, member.id().name()))) {
+      if (hasLeave(member.id(), holds)) {
         onLeave.add(node);
       } else if (node.alive() && !node.unready()) {
         staying.put(member.id(), node);
@@ -50,11 +57,16 @@ final class StopRule {
     }
   }
 
+  static boolean hasLeave(NodeId node, List<Hold> holds) {
+    return holds.stream().anyMatch(hold -> hold.is(Hold.Kind.LEAVE, node.name()));
+  }
+
   /** Why it may not stop yet, if that is so. */
   Optional<String> objectionAmong(Groups groups, ControllerSet controllers) {
     return ofRacks(groups, controllers)
         .or(() -> ofControllers(controllers))
         .or(() -> ofShards(groups))
+        .or(() -> ofStrays(groups))
         .or(() -> ofCoordinators(groups));
   }
 
@@ -154,6 +166,18 @@ final class StopRule {
       }
     }
     return Optional.empty();
+  }
+
+  /** Only the controllers can excuse a replica from a write. */
+  private Optional<String> ofStrays(Groups groups) {
+    return groups.list().stream().anyMatch(group -> group.concerns(asker.id()))
+        ? strays.stream()
+            .filter(not(asker.id()::equals))
+            .findFirst()
+            .map(
+                "writes through %s would fail, since it is up but does not reach the controllers"
+                    ::formatted)
+        : Optional.empty();
   }
 
   /** A group whose disks refuse puts already loses nothing more by that, and may need the stop. */

@@ -115,6 +115,7 @@ final class CoordinatorRole {
     controllers.watch(writes, new AnalyzerBuilder()::update);
     var coordinator =
         Coordinator.start(writes, scatter.beat(), network, controllers, settings, metrics);
+    coordinator.watchLinks();
 
     var searches =
         SearchCoordinator.start(
@@ -212,6 +213,7 @@ final class CoordinatorRole {
                     () -> controllers.state().groups().list())
                 .routes(),
             new TasksApi(inquiries, () -> coordinatorsIn(controllers.state())).routes(),
+            new RolloutApi(controllers, inquiries::silentAmong).routes(),
             new SettingsApi(new Operator(controllers)).routes(),
             new IndexCatApi(indices, stats).routes(),
             new IndexStatsApi(indices, stats).routes(),

@@ -194,7 +194,6 @@ public final class Node {
       var scatter = config.scatter().withBeat(ports.beat);
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
-      http.serve(new RolloutApi(control).routes());
       http.serve(new ControllersApi(control).routes());
       http.serve(
           CoordinatorRole.start(

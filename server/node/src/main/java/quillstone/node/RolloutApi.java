@@ -16,7 +16,7 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 
 /** {@code /_cluster/hold} and {@code /_cluster/stop}. */
-record RolloutApi(ControlClient control) {
+record RolloutApi(ControlClient control, Rollouts.RollCall rollCall) {
   private static final String HOLD = "/_cluster/hold";
   private static final String STOP = "/_cluster/stop/{name}";
   private static final Duration USUAL_HOLD = Duration.ofHours(1);
@@ -84,7 +84,7 @@ record RolloutApi(ControlClient control) {
   }
 
   private Rollouts rollouts(Request asked) {
-    return new Rollouts(control, MembershipApi.requester(asked));
+    return new Rollouts(control, rollCall, MembershipApi.requester(asked));
   }
 
   private static String name(Request asked) {

@@ -120,7 +120,7 @@ class ChangingControllersTest {
     control(FIRST.getLast()).reportFitnessFrom(() -> FAILING);
     script.world.runFor(SECONDS);
 
-    var rollouts = new Rollouts(control(X), Requester.INSIDE);
+    var rollouts = new Rollouts(control(X), CompletableFuture::completedFuture, Requester.INSIDE);
     assertThat(script.world.await(rollouts.askLeave(K, Long.MAX_VALUE)).orElseThrow())
         .contains("2 other controllers must vote");
     awaitVoters(FIRST.get(0), FIRST.get(1), fit.get(0));

@@ -111,6 +111,31 @@ class RolloutTest {
   }
 
   @Test
+  void thoughNoRequestHasTriedItsLink() {
+    script.cluster.node(Y).front().coordinator().watchLinks();
+    script.world.runFor(10 * SECONDS);
+    Fabric.Rule cut = script.fabric.cut(Y, C);
+    script.world.runFor(6 * SECONDS);
+
+    assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("writes through y");
+
+    cut.lift();
+    script.world.runFor(3 * SECONDS);
+    assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  void norToAReplicaWhileACoordinatorIsUpWithoutControllers() {
+    script.cluster.node(X).control().controllers().forEach(node -> script.fabric.cut(Y, node));
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("y would fail, since it is up");
+
+    script.crash(Y);
+    assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
   void norToTheOnlyCoordinatorThatReachesAMajority() {
     script.fabric.cut(Y, B);
     script.fabric.cut(Y, C);
@@ -128,7 +153,7 @@ class RolloutTest {
     List<NodeId> voters = three.cluster.node(X).control().controllers();
     NodeId leader = three.world.await(three.cluster.node(X).control().status(SECONDS)).leader();
     List<NodeId> followers = voters.stream().filter(node -> !node.equals(leader)).toList();
-    var rollouts = new Rollouts(three.cluster.node(X).control(), Requester.INSIDE);
+    var rollouts = rollouts(three, X);
     three.fabric.cut(followers.getFirst(), followers.getLast());
     three.world.runFor(10 * SECONDS);
 
@@ -143,7 +168,7 @@ class RolloutTest {
     var sameRack = new Script(inOneRack(A, D));
     sameRack.acknowledge(sameRack.put());
     sameRack.drive(D).setStalled(true);
-    var rollouts = new Rollouts(sameRack.cluster.node(X).control(), Requester.INSIDE);
+    var rollouts = rollouts(sameRack, X);
     sameRack.world.runFor(3 * SECONDS);
     sameRack.beginMove(B, D);
 
@@ -247,7 +272,14 @@ class RolloutTest {
   }
 
   private Rollouts rollouts(NodeId coordinator) {
-    return new Rollouts(script.cluster.node(coordinator).control(), Requester.INSIDE);
+    return rollouts(script, coordinator);
+  }
+
+  private static Rollouts rollouts(Script script, NodeId coordinator) {
+    return new Rollouts(
+        script.cluster.node(coordinator).control(),
+        nodes -> CompletableFuture.completedFuture(nodes.stream().filter(node -> script.cluster.node(node) == null).toList()),
+        Requester.INSIDE);
   }
 
   private void reportVitals(NodeId node) {

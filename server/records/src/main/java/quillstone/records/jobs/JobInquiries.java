@@ -52,16 +52,17 @@ public final class JobInquiries {
     return inquiries;
   }
 
-  /** Blocks, so the loop must not call it. */
-  public List<NodeId> silentAmong(List<NodeId> nodes) {
+  /** Any thread may call it. */
+  public CompletableFuture<List<NodeId>> silentAmong(List<NodeId> nodes) {
     List<CompletableFuture<Boolean>> heard =
         nodes.stream()
             .map(node -> ask(node, NO_JOB, false).handle((_, failure) -> failure == null))
             .toList();
-    return IntStream.range(0, nodes.size())
+    return CompletableFuture.allOf(heard.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> IntStream.range(0, nodes.size())
         .filter(i -> !heard.get(i).join())
         .mapToObj(nodes::get)
-        .toList();
+        .toList());
   }
 
   /** Any thread may call it. It fails with an {@link ApiException} if the node is silent. */

@@ -25,7 +25,7 @@ public record UnheardReindexes(JobInquiries inquiries, Supplier<List<NodeId>> co
   /** Blocks, and throws a 503 if a coordinator is silent. */
   void ruleOut() {
     long startNanos = System.nanoTime();
-    List<NodeId> silent = inquiries.silentAmong(coordinators.get());
+    List<NodeId> silent = inquiries.silentAmong(coordinators.get()).join();
     if (!silent.isEmpty()) {
       throw new ApiException(
           503,

@@ -97,6 +97,11 @@ public final class Coordinator {
     return coordinator;
   }
 
+  /** Has the controllers told of silent links to replicas even while no write tries them. */
+  public void watchLinks() {
+    loop.execute(() -> quorums.join().probes.makeRounds());
+  }
+
   /** Hears of the end of each client's search, on any thread. Slow ones slow bulks down. */
   public void noteSearch(boolean slow) {
     pacer.noteSearch(slow, loop.nanos());

@@ -2,9 +2,11 @@ package quillstone.replication.message;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
@@ -22,12 +24,16 @@ public final class LinkProbes {
 
   private static final long SILENCE_NANOS = SECONDS.toNanos(4);
 
+  private static final long ROUND_NANOS = SECONDS.toNanos(1);
+  private static final int NODES_PER_ROUND = 100;
+
   private final Loop loop;
   private final Exchanges exchanges;
   private final Placement placement;
   private final Request request;
   private final Consumer<List<NodeId>> onSilent;
   private final Map<NodeId, Probe> probes = new HashMap<>();
+  private final Queue<NodeId> untried = new ArrayDeque<>();
   private int openCount;
 
   /**
@@ -50,12 +56,39 @@ public final class LinkProbes {
 
   /** Notes that the node has not answered a request of this scope in good time. */
   public void suspect(NodeId node, Scope scope) {
-    probes.computeIfAbsent(node, _ -> new Probe(node, scope));
+    probes.computeIfAbsent(node, _ -> new Probe(node, scope, PAUSE_NANOS));
+  }
+
+  /** From now on probes all replicas in turn, so that a link need not be used to be found silent. */
+  public void makeRounds() {
+    loop.schedule(ROUND_NANOS, this::makeRounds);
+    if (untried.isEmpty()) {
+      placement.groups().list().stream()
+          .flatMap(group -> group.members().stream())
+          .distinct()
+          .forEach(untried::add);
+    }
+    for (int i = 0; i < NODES_PER_ROUND && !untried.isEmpty(); i++) {
+      NodeId node = untried.remove();
+      Scope scope = exchanges.hasHeardLately(node) ? null : anySeatOf(node);
+      if (scope != null) {
+        probes.computeIfAbsent(node, _ -> new Probe(node, scope, 0));
+      }
+    }
   }
 
   /** How many of the open exchanges are probes. */
   public int openCount() {
     return openCount;
+  }
+
+  /** A new view mends no link, and all of the node's groups share that. */
+  private @Nullable Scope anySeatOf(NodeId node) {
+    return placement.groups().list().stream()
+        .filter(group -> group.seatOf(node) != null)
+        .map(group -> new Scope(group.view(), group.shards()))
+        .findFirst()
+        .orElse(null);
   }
 
   private void publish() {
@@ -70,10 +103,10 @@ public final class LinkProbes {
     private Loop.Timer timer;
     private boolean silent;
 
-    Probe(NodeId node, Scope scope) {
+    Probe(NodeId node, Scope scope, long pauseNanos) {
       this.node = node;
       this.missed = scope;
-      this.timer = loop.schedule(PAUSE_NANOS, this::begin);
+      this.timer = loop.schedule(pauseNanos, this::begin);
     }
 
     @Override
@@ -98,22 +131,13 @@ public final class LinkProbes {
     }
 
     private void send() {
-      Scope scope = placement.isCurrent(missed.view(), missed.shards()) ? missed : anySeat();
+      Scope scope = placement.isCurrent(missed.view(), missed.shards()) ? missed : anySeatOf(node);
       if (scope == null) {
         end();
         return;
       }
       exchange = exchanges.open(List.of(node), scope, () -> request, this);
       openCount++;
-    }
-
-    /** A new view mends no link, and all of the node's groups share that. */
-    private @Nullable Scope anySeat() {
-      return placement.groups().list().stream()
-          .filter(group -> group.seatOf(node) != null)
-          .map(group -> new Scope(group.view(), group.shards()))
-          .findFirst()
-          .orElse(null);
     }
 
     private void closeExchange() {

@@ -60,7 +60,8 @@ public final class SimNode {
       EvidenceSource evidence,
       CollectionService collections,
       Function<CollectionEntry, Documents> own,
-      Listings listings) {
+      Listings listings,
+      Coordinator coordinator) {
     /** Those of the first collection, as this node now knows it. */
     public Documents documents() {
       return founding.get();
@@ -230,7 +231,8 @@ public final class SimNode {
               evidence,
               collections,
               coordinator::documentsOf,
-              listings);
+              listings,
+              coordinator);
     }
     cluster.serving(this);
   }
