@@ -283,6 +283,7 @@ The records behind [the manual's figures](../docs/performance.md), and the older
 - [Figures of earlier builds](runs/earlier-figures.md)
 - [Cold nodes, and the cost of a query outside its search](runs/cold-nodes-and-overhead.md)
 - [The yardstick](runs/yardstick.md)
+- [One machine, after the work on the limits](runs/one-machine-after-the-limits.md)
 - [One machine, with the beat and the table of all words](runs/one-machine-with-the-beat.md)
 - [The promises, checked after the latest fixes](runs/last-check-of-the-promises.md)
 - [The main job, before and after the fixes since `5c2822c0`](runs/cost-of-the-fixes.md)

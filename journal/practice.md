@@ -54,6 +54,8 @@ On 27 data machines at 25,000 a second, a restarted rack cost 8% of the searches
 
 ## What is left
 
+[The last runs](runs/one-machine-after-the-limits.md#the-first-searches-at-40b4d023) had 97.9 to 98.8% good, against an aim of 99.9%.
+
 - The first second. The driver opens its connections then, every query surveys, the window starts small, and some 40 traps are sprung. A warm cluster misses 200 to 600 there, of the 294 that the aim allows.
 - Clients that come at once after a fast load. The compilers need about 50 s a node, which either the load or the searches must pay.
 - A coordinator that starts amid clients gets their searches at once.

@@ -46,6 +46,33 @@ The canary checked 447,154 answers and read all 52,241 ids back. It and the benc
 - **A rack cost more when it started than while it was dead.**
 - Even the most starved machines stayed 15 to 20% idle.
 
+## After all the changes
+
+`012b0695` on a new cluster with seven drivers. Its hosts stole only 3% of the data machines' time, so **the gain over the runs above cannot be credited to the code,** except without controllers. `erase-within-seconds` was 1,200, and all 27 nodes made a pass within the first step. A first try of the first two steps was spoilt by drivers that started late: it offered 17,857 a second through the seven faults, and had 99.86%.
+
+| step | good | refused; partial; late | target |
+| --- | --- | --- | --- |
+| 25,000 and 6,000 a second for 600 s, with the seven faults and erasure | **99.885%**, and **0.029%** late by coordinators | 7,620; 7,855; 1,688 | 99.9%, and 0.01% |
+| The same with two controllers paused for 45 s | 99.89%, and 99.53% over the 60 s around them. No put was refused, and 1.5% of writes were late. | | 99% |
+| 35,000 a second for 180 s | **77.1%** | 795,405 refused and 645,262 partial | 99.9% |
+
+No answer was wrong, and none was audited. The canary checked 654,000 answers, but did not finish reading its ids back.
+
+**Two thirds of the first step's misses came in one second.** A rack was dead or still starting, and the two other replicas of one copyset fell silent together. That explains 2,164 partial answers. The other 9,250 of that second were late or refused, because the coordinators fell behind. Without that second the step has 99.96%.
+
+The load took about 120 s. A query took 64 ms, and 141 for the slowest 1%.
+
+| cores at 25,000 a second | |
+| --- | --- |
+| A data machine's 8: searching | 3.61 |
+| Merging and erasing; indexing; logging | 0.45; 0.09; 0.05 |
+| The replica's loop | 0.35 |
+| Other work, and the network's tunnel | 0.5 |
+| Idle; waiting for the disk; stolen | 2.7; 0.05; 0.24 |
+| A coordinator's 4: its one loop of searches; its clients | 0.53; 0.51 |
+
+At 35,000 the data machines were 83% busy, with 5.1 cores in search. If all their time could be used, the limit would be about 40,000.
+
 ## Width: 225 leaves of two cores
 
 `a0c7f717` on 225 leaves of 2 cores in 15 racks, 15 relays of 3, 12 coordinators of 4, 5 controllers of 4 and 5 drivers of 6, without TLS. 3 million documents in 1,000 shards, default settings, slow shards and pauses. One cluster. The hosts stole 7% of the leaves' time and 42% of the worst one's, 13% of the coordinators' and 43% of the writing driver's.

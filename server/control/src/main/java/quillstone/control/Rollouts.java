@@ -69,7 +69,8 @@ public record Rollouts(ControlClient client, RollCall rollCall, Requester reques
   private CompletableFuture<List<NodeId>> strayCoordinators(ClusterStatus status) {
     List<NodeId> absent =
         status.nodes().stream()
-            .filter(node -> !node.alive() && !node.draining() && node.member().has(Role.COORDINATOR))
+            .filter(
+                node -> !node.alive() && !node.draining() && node.member().has(Role.COORDINATOR))
             .map(node -> node.member().id())
             .filter(node -> !StopRule.hasLeave(node, status.holds()))
             .toList();

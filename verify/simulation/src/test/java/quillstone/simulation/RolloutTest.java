@@ -129,7 +129,8 @@ class RolloutTest {
     script.cluster.node(X).control().controllers().forEach(node -> script.fabric.cut(Y, node));
     script.world.runFor(10 * SECONDS);
 
-    assertThat(script.world.await(ask(X, A)).orElseThrow()).contains("y would fail, since it is up");
+    assertThat(script.world.await(ask(X, A)).orElseThrow())
+        .contains("y would fail, since it is up");
 
     script.crash(Y);
     assertThat(script.world.await(ask(X, A))).isEmpty();
@@ -278,7 +279,9 @@ class RolloutTest {
   private static Rollouts rollouts(Script script, NodeId coordinator) {
     return new Rollouts(
         script.cluster.node(coordinator).control(),
-        nodes -> CompletableFuture.completedFuture(nodes.stream().filter(node -> script.cluster.node(node) == null).toList()),
+        nodes ->
+            CompletableFuture.completedFuture(
+                nodes.stream().filter(node -> script.cluster.node(node) == null).toList()),
         Requester.INSIDE);
   }
 

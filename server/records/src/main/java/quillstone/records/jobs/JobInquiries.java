@@ -59,10 +59,12 @@ public final class JobInquiries {
             .map(node -> ask(node, NO_JOB, false).handle((_, failure) -> failure == null))
             .toList();
     return CompletableFuture.allOf(heard.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> IntStream.range(0, nodes.size())
-        .filter(i -> !heard.get(i).join())
-        .mapToObj(nodes::get)
-        .toList());
+        .thenApply(
+            _ ->
+                IntStream.range(0, nodes.size())
+                    .filter(i -> !heard.get(i).join())
+                    .mapToObj(nodes::get)
+                    .toList());
   }
 
   /** Any thread may call it. It fails with an {@link ApiException} if the node is silent. */

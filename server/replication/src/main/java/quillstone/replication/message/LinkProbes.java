@@ -59,7 +59,9 @@ public final class LinkProbes {
     probes.computeIfAbsent(node, _ -> new Probe(node, scope, PAUSE_NANOS));
   }
 
-  /** From now on probes all replicas in turn, so that a link need not be used to be found silent. */
+  /**
+   * From now on probes all replicas in turn, so that a link need not be used to be found silent.
+   */
   public void makeRounds() {
     loop.schedule(ROUND_NANOS, this::makeRounds);
     if (untried.isEmpty()) {
