@@ -88,6 +88,14 @@ class DroppedClausesTest {
           [kind]   ; {'query_string':{'query':'smith -kind:advert'}}
           [kind]   ; {'search_box':{'query':'smith kind:advert'}}
           [kind]   ; {'multi_match':{'query':'news','fields':['title','kind']}}
+          [held]   ; {'search_box':{'query':'smith held: true'}}
+          [held]   ; {'search_box':{'query':'smith -(held: true)'}}
+          [held]   ; {'bool':{'must_not':{'search_box':{'query':'held : true'}}}}
+          [held]   ; {'search_box':{'query':'smith -held=true'}}
+          [held]   ; {'search_box':{'query':'smith -held：true'}}
+          [held]   ; {'search_box':{'query':'smith -held:'}}
+          [held]   ; {'search_box':{'query':'smith - held:true'}}
+          [held]   ; {'search_box':{'query':'smith — held:true'}}
           [AND]    ; {'search_box':{'query':'smith NOT AND sealed'}}
           [NOT]    ; {'search_box':{'query':'smith -(sealed NOT news OR order)'}}
           [body]   ; {'search_box':{'query':'smith -(will (-trust)^2)'}}

@@ -63,6 +63,9 @@ class SearchBoxTest {
           warden the OR habeas => h
           warden habeas OR the => h
           habeas OR mandamus => h m n
+          mandamus -kind: news => m
+          mandamus NOT kind : news => m
+          mandamus -kind: (news OR record) => m
           habeas|patent => h p
           habeas OR OR patent => h p
           warden AND => h m p
@@ -310,6 +313,13 @@ class SearchBoxTest {
     put("t", "{'title':'News briefs:June','body':'author warden, in the year 1983'}");
 
     assertThat(search(words).reason()).contains("the mapping has no field");
+  }
+
+  @Test
+  void aFieldsNameBeforeAColonAndASpaceIsText() throws IOException {
+    put("t", "{'body':'one of a kind: the warden'}");
+
+    assertThat(found("kind: the warden")).containsExactly("t");
   }
 
   @Test

@@ -44,6 +44,11 @@ record BoxNames(Context context, Mapping searched) {
     context.dropped().missing(name);
   }
 
+  /** For what is searched as text, but may have been meant as a condition on a field. */
+  void reportDoubt(String fault) {
+    context.dropped().unfit(fault);
+  }
+
   private List<Mapping.Field> fitting(String pattern) {
     return context.expansion().fitting(pattern);
   }

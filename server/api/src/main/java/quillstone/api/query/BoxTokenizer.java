@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.query.BoxToken.Kind;
 import quillstone.http.ApiException;
 
@@ -27,6 +28,12 @@ final class BoxTokenizer {
   private static final Pattern LIKELY_NAME = pattern(LIKELY);
   private static final Pattern ANY_NAME =
       pattern("((?:\\\\.|[^\\s():\"|\\\\])++):(?=[^\\s)|])(?!//)");
+
+  /** A name that is not joined to its value as it should be, or else prose. */
+  private static final Pattern LOOSE_NAME = pattern("([^\\s():：=\"|\\\\]++)\\s*+([:：=])(?!//)\\s*+");
+
+  private static final Pattern VALUE = pattern("(?!%s|&&)[^)|]".formatted(SPELLED));
+  private static final Pattern DASHES = pattern("[\\p{Pd}−!]++");
 
   /** The colons of {@code 2020-01-01T10:00} and {@code App.:1247} are no slips. */
   private static final Pattern TIME_OR_CITATION = pattern("[^\\s:]++(?<=[0-9]T[0-9]{2}|\\.):[0-9]");
@@ -167,8 +174,9 @@ final class BoxTokenizer {
   /** Takes the name that stands here, if any, and tells how the next operand is read. */
   private Scope name() {
     Scope around = scopes.element();
-    if (!isAt(ANY_NAME)) {
-      return around;
+    Scope loose = isMappedName(at) ? null : looseName(around);
+    if (loose != null || !isAt(ANY_NAME)) {
+      return loose == null ? around : loose;
     }
     String name = TypedWord.unescaped(matcher.group(1));
     int end = matcher.end();
@@ -180,17 +188,52 @@ final class BoxTokenizer {
       return around;
     }
     at = end;
-    if (isMapped && isAt(REGEXP)) {
-      throw ApiException.badRequest(
-          "a search box takes no regular expression: put the value %s in quotes"
-              .formatted(matcher.group()));
-    }
     if (!isMapped && !name.startsWith("_") && mayBeText(text.codePointAt(at))) {
       add(Kind.STRANGE_NAME, name);
       return Scope.ANY_FIELD;
     }
+    return field(name);
+  }
+
+  /**
+   * No prose has a negation before a field's name and a colon, so {@code -held: true} excludes.
+   * Null unless a loose name of the mapping stands here.
+   */
+  private @Nullable Scope looseName(Scope around) {
+    if (!isAt(LOOSE_NAME) || !names.isMapped(matcher.group(1))) {
+      return null;
+    }
+    String name = matcher.group(1);
+    boolean hasColon = matcher.group(2).equals(":");
+    int start = at;
+    at = matcher.end();
+    if (hasColon && isAt(VALUE) && (follows(Kind.MINUS) || follows(Kind.NOT))) {
+      return field(name);
+    }
+    at = start;
+    names.reportDoubt(
+        "has [%s] apart from its value: write %1$s:value with no space, or put the text in quotes"
+            .formatted(name));
+    return around;
+  }
+
+  private Scope field(String name) {
+    if (names.isMapped(name) && isAt(REGEXP)) {
+      throw ApiException.badRequest(
+          "a search box takes no regular expression: put the value %s in quotes"
+              .formatted(matcher.group()));
+    }
+    if (follows(Kind.WORD) && DASHES.matcher(tokens.getLast().text()).matches()) {
+      names.reportDoubt(
+          "has a dash before [%s] that excludes nothing: write -%1$s:value with no space, or leave the dash out"
+              .formatted(name));
+    }
     add(Kind.NAME, name);
     return names.holdsText(name) ? Scope.TEXT_FIELD : Scope.OTHER_FIELD;
+  }
+
+  private boolean follows(Kind kind) {
+    return !tokens.isEmpty() && tokens.getLast().kind() == kind;
   }
 
   /** Whether prose may have this right after a colon. */
@@ -270,8 +313,7 @@ final class BoxTokenizer {
   /** {@code 10^6} is a number, but neither {@code I-95^2} nor {@code § 1983^2} is. */
   private boolean isBaseOfPower(int start) {
     boolean followsSign =
-        !tokens.isEmpty()
-            && tokens.getLast().kind() == Kind.WORD
+        follows(Kind.WORD)
             && TypedWord.isSigns(tokens.getLast().text(), /* inField= */ false);
     return !followsSign && NUMBER.matcher(text).region(start, at).matches();
   }
