@@ -10,22 +10,6 @@
 
 ## Details of the behaviour
 
-The limits that [the manual](../docs/guides/api.md#limits) leaves out, because only unusual requests meet them:
-
-| of | limit |
-| --- | --- |
-| A document's values, counted for each sub-field and `copy_to` target too | 33 million |
-| A `boost` | A million |
-| Dates or numbers in a `terms` | Up to 128 count as a clause each. |
-| Field names with `*` | 4,096. With them expanded, a query may have 65,536 clauses and 16 million characters. |
-| A query string | 256 `(`. In `simple_query_string`, `+` and `\|` count too. |
-| A regular expression | 200 groups, and 1,000 characters with its repeats spelled out. Very complex ones, such as `.*a.{12}`, are refused. |
-| `max_expansions` | Counted for each word of a phrase |
-| `minimum_should_match`, `quote_field_suffix` | 256 characters |
-| `_source` paths; `filter_path` | 65,536 characters in all; 256 keys |
-| Aggregations | 32 MiB shown, and 16 MiB of different values counted |
-| A snippet | 10,000 characters, with tags of 200 |
-| `_meta` and `dynamic_templates`; the fields' full names | 100,000 characters together; four million. `_field_caps` lists no object deeper than 20. |
-| A client that holds memory which others need | It must keep up 64 KiB a second. |
+[The manual](../docs/guides/api.md#limits) has the limits.
 
 A body has no byte order mark. `Expect: 100-continue` is honoured.

@@ -30,7 +30,8 @@ final class BoxTokenizer {
       pattern("((?:\\\\.|[^\\s():\"|\\\\])++):(?=[^\\s)|])(?!//)");
 
   /** A name that is not joined to its value as it should be, or else prose. */
-  private static final Pattern LOOSE_NAME = pattern("([^\\s():：=\"|\\\\]++)\\s*+([:：=])(?!//)\\s*+");
+  private static final Pattern LOOSE_NAME =
+      pattern("([^\\s():：=\"|\\\\]++)\\s*+([:：=])(?!//)\\s*+");
 
   private static final Pattern VALUE = pattern("(?!%s|&&)[^)|]".formatted(SPELLED));
   private static final Pattern DASHES = pattern("[\\p{Pd}−!]++");
@@ -313,8 +314,7 @@ final class BoxTokenizer {
   /** {@code 10^6} is a number, but neither {@code I-95^2} nor {@code § 1983^2} is. */
   private boolean isBaseOfPower(int start) {
     boolean followsSign =
-        follows(Kind.WORD)
-            && TypedWord.isSigns(tokens.getLast().text(), /* inField= */ false);
+        follows(Kind.WORD) && TypedWord.isSigns(tokens.getLast().text(), /* inField= */ false);
     return !followsSign && NUMBER.matcher(text).region(start, at).matches();
   }
 

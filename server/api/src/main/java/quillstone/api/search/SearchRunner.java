@@ -160,7 +160,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
 
   private static String whyPartial(Coverage coverage) {
     if (!coverage.anyAnswered()) {
-      return "no shard answered in time";
+      return "no shard answered in time. If that is so of this search alone, raise its [timeout]";
     }
     String cause =
         !coverage.unfinished().isEmpty()
