@@ -217,13 +217,13 @@ public final class AliasChange {
     List<Integer> wrote = NameHomes.writersOf(name, formerHolders(name));
     List<Integer> write = NameHomes.writersOf(name, holders);
     for (CollectionEntry entry : holders) {
-      boolean written = heedsWrites && writers.contains(entry.lineage());
+      boolean onlyRead = heedsWrites && !writers.contains(entry.lineage());
       Alias old = requireNonNull(before.ownerOf(entry.id())).aliases().get(name);
       long until = 0;
-      if (written && !write.contains(entry.id())) {
+      if (heedsWrites && !onlyRead && !write.contains(entry.id())) {
         until = old == null || wrote.contains(entry.id()) ? revision : old.writtenUntil();
       }
-      editable(entry).put(name, aliasOf(entry, name).withHistory(spans, written, until));
+      editable(entry).put(name, aliasOf(entry, name).withHistory(spans, onlyRead, until));
     }
   }
 
@@ -267,14 +267,8 @@ public final class AliasChange {
   private Set<Integer> writersSoFar(String name) {
     List<CollectionEntry> holders = formerHolders(name);
     var writers = new HashSet<>(without(lineagesSoFar(name), lineagesOf(holders)));
-    List<CollectionEntry> recorded =
-        holders.stream().filter(entry -> aliasOf(entry, name).tookWrites()).toList();
-    // An alias that is meant for writes, yet has no writer on record, may be older than the record.
-    boolean unknown =
-        recorded.isEmpty()
-            && holders.stream().anyMatch(entry -> aliasOf(entry, name).writeIndex() != null);
-    writers.addAll(lineagesOf(unknown ? holders : recorded));
-    Stream.ofNullable(writerAmong(holders, name)).forEach(writers::add);
+    writers.addAll(
+        lineagesOf(holders.stream().filter(entry -> !aliasOf(entry, name).onlyRead()).toList()));
     return writers;
   }
 

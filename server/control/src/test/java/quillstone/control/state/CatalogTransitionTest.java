@@ -1,5 +1,9 @@
 package quillstone.control.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -295,21 +299,21 @@ class CatalogTransitionTest {
     assertThat(moves(add(0, "feed"), add(next, "feed"))).isEmpty();
   }
 
-  @Test
-  void orIfItWasRolledOverBeforeItsWritersWereRecorded() {
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(booleans = true)
+  void orIfItIsOlderThanTheRecordOfItsWriters(@Nullable Boolean nextWrites) {
     int next = open("next");
-    var rollover = List.of(add(0, "feed"), new Alias.Add(next, "feed", "", true));
+    var rollover = List.of(add(0, "feed"), new Alias.Add(next, "feed", "", nextWrites));
     var old = new AliasChange(ledger.catalog(), rollover, 1, FeatureVersion.LINEAGE_HISTORY - 1);
     var retirement = List.of(new Alias.Remove(0, "feed"), add(next, "feed"));
     assertThat(new AliasChange(catalogAfter(old), retirement, 2).moves())
         .containsExactly(leaving(0, next));
 
-    var unmarked = new AliasChange(catalogAfter(old), List.of(add(next, "feed")), 2);
+    var touched = new AliasChange(catalogAfter(old), List.of(add(next, "feed")), 2);
 
-    assertThat(new AliasChange(catalogAfter(unmarked), retirement, 3).moves())
+    assertThat(new AliasChange(catalogAfter(touched), retirement, 3).moves())
         .containsExactly(leaving(0, next));
-    assertThat(unmarked.holders("feed"))
-        .allMatch(entry -> requireNonNull(entry.aliases().get("feed")).tookWrites());
   }
 
   private CollectionCatalog catalogAfter(AliasChange change) {

@@ -12,17 +12,18 @@ import quillstone.model.wire.Tag;
  * @param since the revision at which this collection got the name
  * @param hasSpanned whether the name has stood for several lineages at once, and so for none of
  *     them
- * @param tookWrites whether writes to the name may have gone to this collection's lineage
- * @param writtenUntil a view in which they no longer went to this collection, while a replica that
- *     has not been heard since may alone have one. Otherwise 0
+ * @param writtenUntil a view in which writes to the name no longer went to this collection, while a
+ *     replica that has not been heard since may alone have one. Otherwise 0
+ * @param onlyRead whether it is on record that none has gone to this collection's lineage. Nothing
+ *     is on record of an alias that 0.6 made
  */
 public record Alias(
     String filter,
     @Nullable Boolean writeIndex,
     long since,
     boolean hasSpanned,
-    @Added(1) boolean tookWrites,
-    @Added(2) long writtenUntil) {
+    @Added(2) long writtenUntil,
+    @Added(3) boolean onlyRead) {
   /** Of all collections together. */
   public static final int MAX_ALIASES = 5000;
 
@@ -46,15 +47,15 @@ public record Alias(
   public record RemoveIndex(int collection) implements Action {}
 
   public Alias(String filter, @Nullable Boolean writeIndex, long since, boolean hasSpanned) {
-    this(filter, writeIndex, since, hasSpanned, false, 0);
+    this(filter, writeIndex, since, hasSpanned, 0, false);
   }
 
-  public Alias withHistory(boolean spanned, boolean written, long until) {
-    return new Alias(filter, writeIndex, since, spanned, written, until);
+  public Alias withHistory(boolean spanned, boolean read, long until) {
+    return new Alias(filter, writeIndex, since, spanned, until, read);
   }
 
   /** Once every replica of its collection has been heard in this view. */
   public Alias heardIn(long view) {
-    return writtenUntil > view ? this : withHistory(hasSpanned, tookWrites, 0);
+    return writtenUntil > view ? this : withHistory(hasSpanned, onlyRead, 0);
   }
 }
