@@ -28,7 +28,6 @@ import quillstone.model.document.Condition;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.replication.message.Request;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** The order of a routed index keeps each routing's document from the writes of any other. */
@@ -59,7 +58,6 @@ class RoutingRulesTest {
   }
 
   @Test
-  @KnownBug("during-an-upgrade-a-stranded-write-replaces-another-routings-document")
   void soItDoesDuringAnUpgrade() {
     Script upgrading = Script.withRoutings(/* upgrading= */ true);
     upgrading.strandOn(C, new Write(Action.DELETE, ID, 7, new byte[0]).withRouting("a"));
