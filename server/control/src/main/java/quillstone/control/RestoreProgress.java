@@ -25,15 +25,10 @@ public record RestoreProgress(ControlClient client, int collection) {
     return client.state().restorationOf(collection);
   }
 
-  /** Binds the collection to one backup for good, and gives what is settled of it. */
-  public CompletableFuture<Restore> begin(
-      String backup, int parts, List<String> ancestors, long listMillis, boolean takedownsInPlace) {
-    return begin(
-        new Command.BeginRestore(
-            backup, parts, ancestors, listMillis, takedownsInPlace, collection));
-  }
-
-  /** The same by a {@link Command.BeginRestore} or a {@link Command.PlaceRestore}. */
+  /**
+   * Binds the collection to one backup for good, by a {@link Command.BeginRestore} or a {@link
+   * Command.PlaceRestore}, and gives what is settled of it.
+   */
   public CompletableFuture<Restore> begin(Command command) {
     return client
         .order(command, PATIENCE_NANOS)

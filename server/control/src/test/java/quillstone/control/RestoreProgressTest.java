@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import quillstone.control.state.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,7 +91,7 @@ class RestoreProgressTest extends SoloCluster {
   }
 
   private void begin(long listMillis, boolean inPlace) {
-    world.await(progress().begin("backup", 1, List.of(), listMillis, inPlace));
+    world.await(progress().begin(new Command.BeginRestore("backup", 1, List.of(), listMillis, inPlace, 0)));
   }
 
   private void settleAll() {

@@ -294,7 +294,7 @@ class RecordsTest {
     String target = "/archive/_restore?backup=" + manifest.fingerprint();
     String begin =
         target
-            + "&takedowns_in_place=true&parts="
+            + "&takedowns_in_place=true&unrouted=true&parts="
             + manifest.shards()
             + "&restored_from="
             + manifest.origin().cluster();

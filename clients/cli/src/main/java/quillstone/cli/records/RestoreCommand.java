@@ -1,5 +1,6 @@
 package quillstone.cli.records;
 
+import quillstone.records.backup.RestoreGate;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -139,6 +140,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin final Connection connection = new Connection();
 
   private boolean verified;
+  private boolean routed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -211,10 +213,14 @@ public final class RestoreCommand implements Callable<Integer> {
               copyOf,
               lineage.equals("separate"));
       RestoreRequests existing = session.indexExists() ? open(session, source, mapping) : null;
-      source.requirePlaceIn(session);
+      boolean guarded = source.requirePlaceIn(session);
       if (!verified) {
         ParallelWork.forEach(manifest.shards(), ParallelWork.localParallel(), backup::verify);
+        routed = hasRoutings(backup);
         verified = true;
+      }
+      if (routed && !guarded) {
+        throw new IOException(RestoreGate.UPGRADE_FIRST);
       }
       earlier.compare(ParallelWork.localParallel());
       IdSet takenDown = takenDownIds(earlier, existing);
@@ -281,8 +287,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 ParallelWork.MAX_PARALLEL)
             : parallel;
     RestoreRequests.Progress begun = requests.beginRestore(false);
-    if (begun.asksForRoutings() && hasRoutings(backup)) {
-      requests.announceRoutings();
+    if (begun.asksForRoutings() && !routed) {
+      requests.vouchUnrouted();
     }
     if (begun.ofWholeCluster()) {
       restoreSettings(session, manifest.settings());
@@ -329,7 +335,7 @@ public final class RestoreCommand implements Callable<Integer> {
             backup.read(
                 shard,
                 (_, bundle) -> {
-                  if (bundle.writes().stream().anyMatch(write -> write.routing() != null)) {
+                  if (bundle.hasRoutings()) {
                     found.set(true);
                   }
                 });

@@ -40,7 +40,7 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
    * @param nextBundles of the shards that were begun bundle by bundle, as by an earlier release
    * @param ofWholeCluster whether the cluster was created for it
    * @param listParameter names the list in its bundles. Empty if an earlier release answered
-   * @param asksForRoutings whether the index must be told if the backup has routings
+   * @param asksForRoutings whether the index wants to be told if the backup has no routings
    */
   record Progress(
       Set<Integer> finished,
@@ -94,9 +94,9 @@ record RestoreRequests(Session session, RestoreSource source, String sameIndex) 
     return bind("&takedowns_in_place=" + takedownsInPlace);
   }
 
-  /** Says that the backup has routings. It must come before the takedowns are in place. */
-  void announceRoutings() throws IOException, InterruptedException {
-    var _ = bind("&routed=true");
+  /** Says that the backup has no routings, which lets a feed with versions go on beside it. */
+  void vouchUnrouted() throws IOException, InterruptedException {
+    var _ = bind("&unrouted=true");
   }
 
   private Progress bind(String step) throws IOException, InterruptedException {

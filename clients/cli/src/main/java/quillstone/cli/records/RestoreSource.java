@@ -84,10 +84,14 @@ record RestoreSource(
     return body.put("separate", separate);
   }
 
-  /** Fails unless the cluster could bind the session's index, which need not exist. */
-  void requirePlaceIn(Session session) throws IOException, InterruptedException {
+  /**
+   * Fails unless the cluster could bind the session's index, which need not exist. Gives whether it
+   * keeps clients from the ids of a backup with routings, which no node of 0.6 does.
+   */
+  boolean requirePlaceIn(Session session) throws IOException, InterruptedException {
     String target = session.path() + "/_restore?dry_run=true&backup=" + backup.fingerprint();
-    session.insist(Request.write("PUT", target, descent()));
+    Response answer = session.insist(Request.write("PUT", target, descent()));
+    return answer.json().path("guards_routings").asBoolean();
   }
 
   /** Fails if one of these would remove a document of an index that the restored one joins. */

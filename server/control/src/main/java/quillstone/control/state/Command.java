@@ -26,6 +26,8 @@ public sealed interface Command {
   /**
    * Names the backup and the list that a collection is filled from, and is given again once their
    * takedowns are written. See {@link Restore}.
+   *
+   * @param unrouted never true before {@link quillstone.model.cluster.FeatureVersion#ROUTED_ORDER}
    */
   @Tag(11)
   record BeginRestore(
@@ -34,8 +36,20 @@ public sealed interface Command {
       List<String> ancestors,
       @Added(1) long listMillis,
       @Added(2) boolean takedownsInPlace,
-      @Added(3) int collection)
-      implements Command {}
+      @Added(3) int collection,
+      @Added(4) boolean unrouted)
+      implements Command {
+    /** One that says nothing of routings. */
+    public BeginRestore(
+        String backup,
+        int parts,
+        List<String> ancestors,
+        long listMillis,
+        boolean takedownsInPlace,
+        int collection) {
+      this(backup, parts, ancestors, listMillis, takedownsInPlace, collection, false);
+    }
+  }
 
   /**
    * Begins a restore, and joins its collection to the lineages that {@link RestorePlacement} finds.

@@ -23,6 +23,7 @@ import quillstone.model.wire.Added;
  * @param placed whether its lineage was chosen by the backup's identity, and so has that
  * @param stage the id of its latest {@linkplain CollectionEntry#isStage stage}, or 0. That is 0
  *     again once its takedowns are in place
+ * @param unrouted whether a command has looked through the backup, and found no routing
  */
 public record Restore(
     String backup,
@@ -33,7 +34,8 @@ public record Restore(
     @Added(1) long listMillis,
     @Added(2) boolean takedownsInPlace,
     @Added(3) boolean placed,
-    @Added(4) int stage) {
+    @Added(4) int stage,
+    @Added(5) boolean unrouted) {
   static Restore of(Command.BeginRestore begin) {
     return new Restore(
         begin.backup(),
@@ -44,17 +46,18 @@ public record Restore(
         begin.listMillis(),
         begin.takedownsInPlace(),
         false,
-        0);
+        0,
+        begin.unrouted());
   }
 
   Restore asPlaced() {
     return new Restore(
-        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true, stage);
+        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true, stage, unrouted);
   }
 
   Restore withStage(int id) {
     return new Restore(
-        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, placed, id);
+        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, placed, id, unrouted);
   }
 
   /** Its stage, while that has takedowns which the lineage may lack. */
@@ -83,19 +86,19 @@ public record Restore(
   }
 
   Restore after(Command.BeginRestore again) {
-    if (again.listMillis() < listMillis || (again.listMillis() == listMillis && takedownsInPlace)) {
-      return this;
-    }
+    boolean isNews =
+        again.listMillis() > listMillis || (again.listMillis() == listMillis && !takedownsInPlace);
     return new Restore(
         backup,
         parts,
         ancestors,
         finished,
         nextBundles,
-        again.listMillis(),
-        again.takedownsInPlace(),
+        isNews ? again.listMillis() : listMillis,
+        isNews ? again.takedownsInPlace() : takedownsInPlace,
         placed,
-        again.takedownsInPlace() ? 0 : stage);
+        isNews && again.takedownsInPlace() ? 0 : stage,
+        unrouted || again.unrouted());
   }
 
   Restore after(Command.SettleBundle settled) {
@@ -117,7 +120,8 @@ public record Restore(
         listMillis,
         takedownsInPlace,
         placed,
-        stage);
+        stage,
+        unrouted);
   }
 
   private int nextBundleOf(int part) {

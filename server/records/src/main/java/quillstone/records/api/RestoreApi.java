@@ -1,5 +1,6 @@
 package quillstone.records.api;
 
+import quillstone.records.backup.RestoreGate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +78,7 @@ public final class RestoreApi {
   public List<Route> routes() {
     return List.of(
         Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::beginOrCheck)
-            .taking("backup parts restored_from list_as_of takedowns_in_place routed dry_run")
+            .taking("backup parts restored_from list_as_of takedowns_in_place unrouted dry_run")
             .taking(SameIndex.PARAMETERS),
         Route.of("POST", "/{index}/_restore/check", Access.ADMIN, this::checkTakedowns)
             .taking("backup"),
@@ -135,7 +136,14 @@ public final class RestoreApi {
         target ->
             binding
                 .check(target, url.required("backup"), descentIn(request, target))
-                .thenApply(_ -> Response.acknowledged()));
+                .thenApply(
+                    _ ->
+                        Response.json(
+                            200,
+                            json -> {
+                              json.writeBooleanField("acknowledged", true);
+                              json.writeBooleanField("guards_routings", isUpgraded());
+                            })));
   }
 
   private CompletableFuture<Response> checkTakedowns(Request request) {
@@ -237,14 +245,14 @@ public final class RestoreApi {
             url.list("restored_from"),
             url.number("list_as_of", 0, 0, Long.MAX_VALUE),
             url.flag("takedowns_in_place", false),
-            index.entry().id());
+            index.entry().id(),
+            url.flag("unrouted", false) && isUpgraded());
     return binding
         .bind(
             index.entry(),
             begin,
             descentIn(request, index.name()),
             new CollectionAdmin.Terms(SETTLING_NANOS, request.sender()))
-        .thenCompose(restore -> routeIfAsked(request, index).thenApply(_ -> restore))
         .thenApply(
             restore ->
                 Response.json(
@@ -255,7 +263,7 @@ public final class RestoreApi {
                           index.entry().id() == controllers.state().founding().firstShard());
                       json.writeNumberField("list_as_of", restore.listMillis());
                       json.writeBooleanField(
-                          "asks_for_routings", mayRoute(index) && !restore.takedownsInPlace());
+                          "asks_for_routings", isUpgraded() && !restore.unrouted());
                       int[] finished = restore.finished().stream().toArray();
                       json.writeFieldName("finished");
                       json.writeArray(finished, 0, finished.length);
@@ -268,17 +276,8 @@ public final class RestoreApi {
         .exceptionally(ControlFailures::explain);
   }
 
-  /** See {@link quillstone.records.backup.RestoreGate}. */
-  private CompletableFuture<?> routeIfAsked(Request request, Index index) {
-    return request.parameters().flag("routed", false) && mayRoute(index)
-        ? new CollectionOrders(controllers, request.sender())
-            .route(index.entry().id(), SETTLING_NANOS)
-        : CompletableFuture.allOf();
-  }
-
-  private boolean mayRoute(Index index) {
-    return !index.entry().routed()
-        && controllers.state().featureVersion() >= FeatureVersion.ROUTED_ORDER;
+  private boolean isUpgraded() {
+    return controllers.state().featureVersion() >= FeatureVersion.ROUTED_ORDER;
   }
 
   private CompletableFuture<Response> listUnbound(Request request, Index index) {
@@ -311,10 +310,21 @@ public final class RestoreApi {
             request.body(),
             put -> puts.checkRestored(put, sameMapping),
             url.flag("verified", false));
+    requireGuardOfRoutings(index, bundle);
     return (sameMapping ? keepLate(index.entry(), bundle) : CompletableFuture.allOf())
         .thenCompose(_ -> write(request, index, bundle))
         .thenApply(RestoreApi::respond)
         .exceptionally(ControlFailures::explain);
+  }
+
+  private void requireGuardOfRoutings(Index index, Bundle bundle) {
+    if (bundle.hasRoutings()
+        && !RestoreGate.guardsRoutings(controllers.state(), index.entry().id())) {
+      throw ApiException.badRequest(
+          isUpgraded()
+              ? "this bundle has routings, though the restore was bound with unrouted=true"
+              : RestoreGate.UPGRADE_FIRST);
+    }
   }
 
   /**

@@ -84,9 +84,12 @@ public record Bundle(List<Write> writes, boolean last) {
     return writes.stream().filter(write -> write.action() == action).count();
   }
 
+  public boolean hasRoutings() {
+    return writes.stream().anyMatch(write -> write.routing() != null);
+  }
+
   private static void write(WireWriter out, Bundle bundle) {
-    boolean routed = bundle.writes.stream().anyMatch(write -> write.routing() != null);
-    out.number(routed ? ROUTED_FORMAT : FORMAT);
+    out.number(bundle.hasRoutings() ? ROUTED_FORMAT : FORMAT);
     FIELDS.write(out, new Fields(bundle.writes.stream().map(Entry::of).toList(), bundle.last));
   }
 

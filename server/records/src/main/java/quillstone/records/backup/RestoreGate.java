@@ -1,5 +1,7 @@
 package quillstone.records.backup;
 
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.control.state.Restore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -26,18 +28,23 @@ import quillstone.model.schema.CollectionEntry;
  * <p>A write with a routing waits for the end too. It would make the collection routed, and would
  * then outrank a backup's copy of a higher version.
  *
- * <p>A backup with routings makes the collection routed before its takedowns are in place. All puts
- * and deletes then wait for the end, since a put's id may be that of another routing's document.
+ * <p>All puts and deletes wait for the end unless the backup is known to have no routings, since an
+ * id may be that of another routing's document which is yet to come. A coordinator of 0.6 does not
+ * know this rule, so beside one it is the backup with routings that must wait.
  *
  * <p>A collection is restoring from its creation and never again, so no such write is under way
  * when a restore starts, and a coordinator's old news can only keep the gate shut.
  */
 public record RestoreGate(Documents documents, Controllers controllers, int collection)
     implements ForwardingDocuments {
+  /** Why a cluster with a node of 0.6 takes no backup with routings. */
+  public static final String UPGRADE_FIRST =
+      "this backup has routings, and a node of 0.6 would let a client's put take the place of a document that is yet to come. Finish the upgrade first, and run the restore again, with --resume if it has begun";
+
   private static final Outcome REFUSED =
       new Outcome.Refused(
           Outcome.Reason.RESTORING,
-          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one, or with a routing, once that has ended. If the backup has routings, all puts and deletes wait for the end");
+          "the index was created for a restore. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one, or with a routing, once that has ended. If the backup has routings, or an earlier release's command restores it, all puts and deletes wait for the end");
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
@@ -62,14 +69,20 @@ public record RestoreGate(Documents documents, Controllers controllers, int coll
                     completedFuture(REFUSED)));
   }
 
+  /** Whether every coordinator keeps clients from the ids that the restore has yet to write. */
+  public static boolean guardsRoutings(ClusterState cluster, int collection) {
+    Restore restore = cluster.restorationOf(collection).restore();
+    return cluster.featureVersion() >= FeatureVersion.ROUTED_ORDER
+        && (restore == null || !restore.unrouted());
+  }
+
   private boolean admits(ClusterState cluster, Write write) {
     Restoration state = cluster.restorationOf(collection);
-    CollectionEntry entry = cluster.catalog().ownerOf(collection);
     return !state.running()
         || write.restored()
         || write.action() == Action.TAKEDOWN
         || (!write.isUnversioned()
-            && (entry == null || !entry.routed())
+            && !guardsRoutings(cluster, collection)
             && !write.needsRoutedOrder()
             && (write.action() != Action.PUT || !state.mayLackTakedowns()));
   }

@@ -1,5 +1,6 @@
 package quillstone.records.backup;
 
+import quillstone.model.document.Action;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import quillstone.model.document.WriteTerms;
  * Lets a backup's copy replace a client's write of the same external version, which came first only
  * because the restore had not got there. A plain write keeps its id's number, so the copy is that
  * very write or a later one.
+ *
+ * <p>Under 0.6 a client could also take the id of a routed document that was yet to come. Neither
+ * may then give way, so the call fails with an {@link IllegalArgumentException}.
  */
 public record RestoredTies(Documents documents, LongSupplier nanos) implements ForwardingDocuments {
   @Override
@@ -44,8 +48,7 @@ public record RestoredTies(Documents documents, LongSupplier nanos) implements F
       List<Write> writes, List<Outcome> outcomes, Supplier<WriteTerms> left) {
     List<Integer> refused =
         IntStream.range(0, writes.size())
-            .filter(
-                place -> writes.get(place).restored() && writes.get(place).externalVersion() > 0)
+            .filter(place -> mayNotYield(writes.get(place)))
             .filter(place -> isConflict(outcomes.get(place)))
             .boxed()
             .toList();
@@ -63,6 +66,10 @@ public record RestoredTies(Documents documents, LongSupplier nanos) implements F
                 int place = refused.get(i);
                 if (!(reads.get(i) instanceof Outcome.Found(Change read))) {
                   all.set(place, reads.get(i));
+                } else if (isAnothers(writes.get(place), read)) {
+                  throw new IllegalArgumentException(
+                      "[%s] has a routing in the backup, and a client has since written that id with another or none. Give up this restore, and run it again into a new index"
+                          .formatted(read.key().id()));
                 } else if (isTied(writes.get(place), read)) {
                   tied.add(place);
                 }
@@ -82,6 +89,18 @@ public record RestoredTies(Documents documents, LongSupplier nanos) implements F
             });
   }
 
+  private static boolean mayNotYield(Write write) {
+    return write.restored() && (write.externalVersion() > 0 || write.routing() != null);
+  }
+
+  private static boolean isAnothers(Write copy, Change read) {
+    String routing = read.version().routing();
+    return copy.action() == Action.PUT
+        && copy.routing() != null
+        && read.action() != Action.TAKEDOWN
+        && (routing == null ? read.action() == Action.PUT : !routing.equals(copy.routing()));
+  }
+
   private static boolean isConflict(Outcome outcome) {
     return outcome instanceof Outcome.Refused refused
         && refused.reason() == Outcome.Reason.VERSION_CONFLICT;
@@ -90,7 +109,8 @@ public record RestoredTies(Documents documents, LongSupplier nanos) implements F
   /** A write with external_gte may follow an equal number. It has a plain stamp, and stands. */
   private static boolean isTied(Write copy, Change read) {
     Version version = read.version();
-    return version.external() == copy.externalVersion()
+    return copy.externalVersion() > 0
+        && version.external() == copy.externalVersion()
         && version.hasBallot()
         && version.plainStamp().view() == 0;
   }

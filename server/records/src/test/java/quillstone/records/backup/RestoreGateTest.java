@@ -1,5 +1,8 @@
 package quillstone.records.backup;
 
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.FeatureVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,7 +56,7 @@ class RestoreGateTest {
   @Test
   void aPutWithAVersionIsRefusedUntilTheTakedownsAreInPlace() {
     var begun =
-        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, false, true, 0);
+        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, false, true, 0, true);
     for (ClusterState early : List.of(state(true, null), state(true, begun))) {
       assertThat(send(early, completedFuture(early)))
           .containsExactly("RESTORING", "RESTORING", "RESTORING", "takedown");
@@ -89,6 +92,23 @@ class RestoreGateTest {
     assertThat(passed).isEmpty();
     gate.write(List.of(put.asRestored()), 1_000).join();
     assertThat(passed).containsExactly("versioned");
+  }
+
+  @Test
+  void soIsAnyUnlessTheBackupIsKnownToHaveNoRoutings() {
+    ClusterState unknown = state(true, pastItsTakedowns(false));
+
+    assertThat(send(unknown, completedFuture(unknown)))
+        .containsExactly("RESTORING", "RESTORING", "RESTORING", "takedown");
+    assertThat(RestoreGate.guardsRoutings(unknown, 0)).isTrue();
+  }
+
+  @Test
+  void duringAnUpgradeTheFeedGoesOnAndRoutingsAreUnguarded() {
+    ClusterState mixed = state(true, pastItsTakedowns(false), FeatureVersion.ROUTED_ORDER - 1);
+
+    assertThat(send(mixed, completedFuture(mixed))).contains("versioned");
+    assertThat(RestoreGate.guardsRoutings(mixed, 0)).isFalse();
   }
 
   @Test
@@ -155,12 +175,19 @@ class RestoreGateTest {
   }
 
   private static ClusterState state(boolean restoring) {
-    return state(
-        restoring,
-        new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, true, true, 0));
+    return state(restoring, pastItsTakedowns(true));
+  }
+
+  private static Restore pastItsTakedowns(boolean unrouted) {
+    return new Restore(
+        "backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1), 0, true, true, 0, unrouted);
   }
 
   private static ClusterState state(boolean restoring, Restore restore) {
+    return state(restoring, restore, FeatureVersion.LATEST);
+  }
+
+  private static ClusterState state(boolean restoring, Restore restore, int featureVersion) {
     var collection = new CollectionSpec("archive", 1, Mapping.DEFAULT);
     return ClusterState.of(
         new Delta(
@@ -175,7 +202,7 @@ class RestoreGateTest {
             null,
             true,
             true,
-            List.of(),
+            List.of(new Member(new NodeId("n"), "r", List.of(), "", "", featureVersion)),
             0,
             List.of(),
             Map.of(),

@@ -1,5 +1,6 @@
 package quillstone.records.backup;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +30,16 @@ class RestoredTiesTest {
     new RestoredTies(new Tied(), () -> 0).write(List.of(copy), 1_000).join();
 
     assertThat(sent).map(Write::anyRouting).containsExactly(any, any);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3, 5})
+  void aRoutedCopyNeitherYieldsToAPutWithNoRoutingNorReplacesIt(long external) {
+    Write copy = new Write(Action.PUT, "d", external, new byte[] {1}).withRouting("a").asRestored();
+
+    assertThatThrownBy(new RestoredTies(new Tied(), () -> 0).write(List.of(copy), 1_000)::join)
+        .hasMessageContaining("[d] has a routing in the backup");
+    assertThat(sent).hasSize(1);
   }
 
   /** Has a client's put of version 5. */

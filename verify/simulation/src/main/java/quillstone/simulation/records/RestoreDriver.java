@@ -1,5 +1,7 @@
 package quillstone.simulation.records;
 
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.control.state.Command;
 import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
 import static quillstone.simulation.oracle.Promise.RESTORE_ENDS_WHOLE;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -106,9 +108,10 @@ public final class RestoreDriver {
     }
   }
 
-  /** These backups have no takedowns, so all are in place from the start. */
+  /** These backups have no takedowns, so all are in place from the start, and no routings. */
   private static CompletableFuture<?> begin(RestoreProgress progress, String backup, int parts) {
-    return progress.begin(backup, parts, List.of(), 0, true);
+    boolean unrouted = progress.client().state().featureVersion() >= FeatureVersion.ROUTED_ORDER;
+    return progress.begin(new Command.BeginRestore(backup, parts, List.of(), 0, true, 0, unrouted));
   }
 
   private void sendEmptyOtherBackup(Client client, RestoreProgress progress) {
