@@ -6,14 +6,14 @@
 
 **Cause.** `RestoreGate` held back only writes that named a routing, and the backup's copy yielded to the client's number.
 
-**Fix.** Before the takedowns are in place, which is when puts are first let in, the command looks for a routing in the backup. If there is one it has the index marked as routed. The gate refuses all puts and deletes of a routed index until the end. A feed of a backup with no routings goes on as before.
+**Fix.** The gate refuses all puts and deletes until the end, unless a command has looked through the backup and said that it has no routing. A coordinator of 0.6 has no such gate, so until the upgrade has ended the command refuses a backup with routings, and so does each upgraded coordinator. If a client has taken such an id all the same, in a restore that was begun under 0.6, the restore fails and names the id.
 
-**What failed.** We first let the routed copy replace the client's put. That passed the case, but it threw away an acknowledged write, could not tell it from a rightful delete and put, and missed a put that was under way. A flag in the manifest would not cover the backups of 0.6.
+**What failed.** We first let the routed copy replace the client's put. That passed the case, but it threw away an acknowledged write, could not tell it from a rightful delete and put, and missed a put that was under way. We then had the command announce routings, which left the gate open for the command of 0.6, and for a restore that was past its takedowns. A flag in the manifest would not cover the backups of 0.6.
 
 **Also.** A copy that won a tie (`RestoredTies`) lost the flag by which a document of an earlier release answers to any routing. It now keeps it.
 
-**Tests.** `RestoreSafetyTest.aFeedWaitsForTheEndOnlyIfTheBackupHasRoutings` and `RestoredTiesTest`.
+**Tests.** `RestoreSafetyTest.aFeedWaitsForTheEndOnlyIfTheBackupHasRoutings`, `RestoreGateTest.soIsAnyUnlessTheBackupIsKnownToHaveNoRoutings` and `RestoredTiesTest`.
 
-**Cost.** A backup with no routings is read once more, by each command that starts before the takedowns are in place. A feed waits for the whole restore of a backup with routings.
+**Cost.** Each command reads a backup with no routings once more. A feed waits for the whole restore if the backup has routings, if an earlier release's command makes it, or if the upgrade ends during it.
 
-**What is left.** The mark needs this release's command, and a cluster that has no node of 0.6. It is not made for a restore that an earlier release took past its takedowns, or for bundles that a program sends by itself without `routed=true`.
+**What is left.** The command of 0.6, through a coordinator of 0.6, behaves as that release did.

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static quillstone.control.Operator.PATIENCE_NANOS;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;

@@ -1,11 +1,11 @@
 package quillstone.control;
 
-import quillstone.control.state.Command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import quillstone.control.state.Command;
 import quillstone.control.state.Restoration;
 import quillstone.model.schema.CollectionSpec;
 
@@ -91,7 +91,8 @@ class RestoreProgressTest extends SoloCluster {
   }
 
   private void begin(long listMillis, boolean inPlace) {
-    world.await(progress().begin(new Command.BeginRestore("backup", 1, List.of(), listMillis, inPlace, 0)));
+    world.await(
+        progress().begin(new Command.BeginRestore("backup", 1, List.of(), listMillis, inPlace, 0)));
   }
 
   private void settleAll() {

@@ -280,7 +280,7 @@ class HalfDoneTakedownTest {
     script.world.runFor(5 * SECONDS);
   }
 
-  private static boolean isListing(Envelope sent) {
+  static boolean isListing(Envelope sent) {
     return MessageKind.of(sent).getPackageName().endsWith("listing");
   }
 

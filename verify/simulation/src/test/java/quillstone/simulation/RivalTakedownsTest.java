@@ -18,9 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.state.CollectionCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Documents;
+import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
@@ -30,7 +32,6 @@ import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.FinishedTakedowns;
 import quillstone.records.lineage.LineageDocuments;
 import quillstone.replication.message.Request;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** However takedowns of one id overlap, only one receipt is ever acknowledged. */
@@ -147,7 +148,6 @@ class RivalTakedownsTest {
   }
 
   @Test
-  @KnownBug("overlapping-takedowns-get-two-receipts-while-a-lineage-gains-fields")
   void orIfAThirdIsDeleted() {
     create("old", "new", "third");
     join("old", "new");
@@ -157,6 +157,84 @@ class RivalTakedownsTest {
     delete("third");
 
     assertThat(receiptOf(takeDown(X, "old"))).isEqualTo(receiptOf(takeDown(Y, "new")));
+  }
+
+  @Test
+  void orIfTheyJoinALargerLineage() {
+    create("a", "b", "c", "old", "new");
+    join("a", "b");
+    join("a", "c");
+    join("old", "new");
+    storeTwoReceipts();
+    join("a", "new");
+    delete("a");
+
+    String receipt = receiptOf(takeDown(Y, "new"));
+
+    assertThat(List.of(receiptOf(takeDown(X, "old")), held("new"), held("b"), held("c")))
+        .containsOnly(receipt);
+  }
+
+  @Test
+  void oneThatIsHeldUpWhileItsRivalsIndexIsDeletedGetsTheReceiptThatStands() {
+    create("old", "new");
+    join("old", "new");
+    var own = s.cluster.node(Y).front().own();
+    Write first = s.takedown();
+    var resumed = new CompletableFuture<Void>();
+    var slow =
+        new LineageDocuments(
+                service(Y).catalog().named("new"),
+                entry -> answeringAfter(resumed, own.apply(entry)),
+                service(Y)::catalog,
+                new FinishedTakedowns(List::of),
+                () -> 0)
+            .write(List.of(s.takedown()), 2 * SECONDS)
+            .thenApply(List::getFirst);
+    s.world.runFor(100 * MILLIS);
+    String receipt = receiptOf(takeDown(X, "old", first));
+    delete("old");
+
+    resumed.complete(null);
+
+    assertThat(List.of(receiptOf(slow), held("new"))).containsOnly(receipt);
+  }
+
+  private static Documents answeringAfter(CompletableFuture<Void> resumed, Documents own) {
+    return new ForwardingDocuments() {
+      @Override
+      public Documents documents() {
+        return own;
+      }
+
+      @Override
+      public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+        return own.write(writes, terms).thenCombine(resumed, (outcomes, _) -> outcomes);
+      }
+    };
+  }
+
+  @ParameterizedTest(name = "answered: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRepeatInAnIndexThatIsCreatedAgainLeavesTheFirstReceipt(boolean answered) {
+    create("old");
+    Write withASlowClock = s.takedown();
+    String first = receiptOf(takeDown(X, "old"));
+    Fabric.Rule unsettled = s.fabric.hold(HalfDoneTakedownTest::isListing);
+    delete("old");
+    var spec = new CollectionSpec("old", 1, Mapping.DEFAULT);
+    var _ = service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS);
+    s.world.runFor(100 * MILLIS);
+
+    if (answered) {
+      assertThat(receiptOf(takeDown(X, "old", withASlowClock))).isEqualTo(first);
+    } else {
+      storeReceipt("old");
+    }
+    unsettled.lift();
+    s.await(() -> service(X).catalog().unsettled().isEmpty());
+
+    assertThat(held("old")).isEqualTo(first);
   }
 
   @Test
@@ -181,7 +259,11 @@ class RivalTakedownsTest {
   private static CollectionCatalog withDeleted(CollectionCatalog catalog, String name) {
     return catalog.withEntries(
         catalog.entries().stream()
-            .map(each -> each.name().equals(name) ? each.in(CollectionEntry.Phase.CLOSING) : each)
+            .map(
+                each ->
+                    each.name().equals(name)
+                        ? each.in(CollectionEntry.Phase.CLOSING).asMember(0, null)
+                        : each)
             .toList());
   }
 
@@ -211,10 +293,12 @@ class RivalTakedownsTest {
 
   /** As two takedowns leave them that have yet to spread. */
   private void storeTwoReceipts() {
-    for (String name : List.of("old", "new")) {
-      var own = s.cluster.node(X).front().own().apply(service(X).catalog().named(name));
-      var _ = s.world.await(own.write(List.of(s.takedown()), 2 * SECONDS));
-    }
+    List.of("old", "new").forEach(this::storeReceipt);
+  }
+
+  private void storeReceipt(String index) {
+    var own = s.cluster.node(X).front().own().apply(service(X).catalog().named(index));
+    var _ = s.world.await(own.write(List.of(s.takedown()), 2 * SECONDS));
   }
 
   private void storeTwoReceiptsAndChange(String... changed) {
@@ -243,8 +327,12 @@ class RivalTakedownsTest {
   }
 
   private CompletableFuture<Outcome> takeDown(NodeId coordinator, String index) {
+    return takeDown(coordinator, index, s.takedown());
+  }
+
+  private CompletableFuture<Outcome> takeDown(NodeId coordinator, String index, Write takedown) {
     return documents(coordinator, index)
-        .write(List.of(s.takedown()), 2 * SECONDS)
+        .write(List.of(takedown), 2 * SECONDS)
         .thenApply(List::getFirst);
   }
 

@@ -1,6 +1,5 @@
 package quillstone.cli.records;
 
-import quillstone.records.backup.RestoreGate;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -31,6 +30,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.records.backup.Backup;
 import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
+import quillstone.records.backup.RestoreGate;
 
 /** Fills a new cluster, or a new index, from a backup, takedowns first. */
 @Command(

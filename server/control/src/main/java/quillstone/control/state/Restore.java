@@ -52,12 +52,30 @@ public record Restore(
 
   Restore asPlaced() {
     return new Restore(
-        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, true, stage, unrouted);
+        backup,
+        parts,
+        ancestors,
+        finished,
+        nextBundles,
+        listMillis,
+        takedownsInPlace,
+        true,
+        stage,
+        unrouted);
   }
 
   Restore withStage(int id) {
     return new Restore(
-        backup, parts, ancestors, finished, nextBundles, listMillis, takedownsInPlace, placed, id, unrouted);
+        backup,
+        parts,
+        ancestors,
+        finished,
+        nextBundles,
+        listMillis,
+        takedownsInPlace,
+        placed,
+        id,
+        unrouted);
   }
 
   /** Its stage, while that has takedowns which the lineage may lack. */

@@ -1,9 +1,5 @@
 package quillstone.control.state;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.NullSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +10,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.log.Position;
 import quillstone.control.placement.CollectionPlacer;
 import quillstone.control.placement.Layout;
@@ -77,7 +77,7 @@ class CatalogTransitionTest {
     settle(0, true);
 
     assertThat(again.lineage()).isZero();
-    assertThat(ledger.catalog().entries()).containsExactly(again.in(Phase.OPEN));
+    assertThat(ledger.catalog().entries()).containsExactly(again.in(Phase.OPEN).asMember(0, null));
     assertThat(ledger.catalog().dropped()).hasToString("0-4");
   }
 

@@ -41,4 +41,8 @@ public sealed interface Condition {
    */
   @Tag(6)
   record Stands(long writeId) implements Condition {}
+
+  /** Nothing. It is for a takedown that {@linkplain Version#carriesReceipt carries a receipt}. */
+  @Tag(7)
+  record Carries() implements Condition {}
 }

@@ -190,6 +190,11 @@ public record Version(
     return takenDown && external % 2 == 0;
   }
 
+  /** Whether it is a takedown whose open receipt is known to come from another collection. */
+  public boolean carriesReceipt() {
+    return takenDown && WriteIds.isUnnumbered(writeId());
+  }
+
   /** Whether it is a takedown whose receipt says erased. */
   public boolean hasClosedReceipt() {
     return takenDown && !hasOpenReceipt();

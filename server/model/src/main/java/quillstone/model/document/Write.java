@@ -38,7 +38,8 @@ public record Write(
         && (restored
             || (action == Action.TAKEDOWN
                 && !(condition instanceof Condition.Unchanged
-                    || condition instanceof Condition.Stands))
+                    || condition instanceof Condition.Stands
+                    || condition instanceof Condition.Carries))
             || (!(condition instanceof Condition.Copies)
                 && (condition instanceof Condition.NotNewer) != (externalVersion != 0)))) {
       throw new IllegalArgumentException("this write cannot have the condition " + condition);
@@ -106,6 +107,12 @@ public record Write(
         && read.writeId() == writeId;
   }
 
+  /** Whether it is a takedown with the receipt of another member of the lineage. */
+  public boolean carriesReceipt() {
+    return action == Action.TAKEDOWN
+        && (condition instanceof Condition.Carries || condition instanceof Condition.Stands);
+  }
+
   /** Whether only one of two such writes may succeed, so that it needs a ballot. */
   public boolean isExclusive() {
     return isConditional()
@@ -157,6 +164,7 @@ public record Write(
           read.writeId() == writeId ? null : "it has been written since it was read";
       case Condition.Copies copies ->
           read.writeId() == copies.follows() ? null : "it has been written since it was read";
+      case Condition.Carries() -> null;
       case Condition.Absent() ->
           live ? "document already exists (current version [%d])".formatted(read.number()) : null;
       case Condition.Unchanged wanted when live && wanted.equals(Condition.Unchanged.since(read)) ->

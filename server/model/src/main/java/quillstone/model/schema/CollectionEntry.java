@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -20,6 +21,7 @@ import quillstone.model.wire.Tag;
  * @param routed whether a write has named a routing. From then on its versions are {@linkplain
  *     quillstone.model.document.Version#isByBallot by ballot}
  * @param joined 0 while nothing is on record. Use {@link #memberSince}
+ * @param joinedTo the id of the member through which it came to the rest of its lineage, if any
  */
 public record CollectionEntry(
     CollectionSpec spec,
@@ -31,7 +33,8 @@ public record CollectionEntry(
     @Added(1) @Nullable CopyOrigin origin,
     @Added(2) boolean shut,
     @Added(9) boolean routed,
-    @Added(10) long joined) {
+    @Added(10) long joined,
+    @Added(11) @Nullable Integer joinedTo) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -49,7 +52,7 @@ public record CollectionEntry(
 
   public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
     return new CollectionEntry(
-        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false, 0);
+        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false, 0, null);
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -91,10 +94,7 @@ public record CollectionEntry(
     return !isClosing() && !isKeeper();
   }
 
-  /**
-   * A view since which it has shared its lineage with every member whose own is no later, and the
-   * lineage has lost no member.
-   */
+  /** A view since which it has been with its {@link #joinedTo}, or else in its lineage. */
   public long memberSince() {
     return joined == 0 ? revision : joined;
   }
@@ -113,14 +113,36 @@ public record CollectionEntry(
     return with(heard);
   }
 
-  public CollectionEntry asMemberSince(long view) {
-    return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, origin, shut, routed, view);
+  public CollectionEntry asMember(long since, @Nullable Integer of) {
+    return since == joined && Objects.equals(of, joinedTo)
+        ? this
+        : new CollectionEntry(
+            spec,
+            phase,
+            lineage,
+            revision,
+            createdMillis,
+            aliases,
+            origin,
+            shut,
+            routed,
+            since,
+            of);
   }
 
   public CollectionEntry in(Phase next) {
     return new CollectionEntry(
-        spec, next, lineage, revision, createdMillis, aliases, origin, shut, routed, joined);
+        spec,
+        next,
+        lineage,
+        revision,
+        createdMillis,
+        aliases,
+        origin,
+        shut,
+        routed,
+        joined,
+        joinedTo);
   }
 
   public CollectionEntry with(Mapping mapping) {
@@ -129,22 +151,62 @@ public record CollectionEntry(
 
   public CollectionEntry with(CollectionSpec other) {
     return new CollectionEntry(
-        other, phase, lineage, revision, createdMillis, aliases, origin, shut, routed, joined);
+        other,
+        phase,
+        lineage,
+        revision,
+        createdMillis,
+        aliases,
+        origin,
+        shut,
+        routed,
+        joined,
+        joinedTo);
   }
 
   public CollectionEntry withShut(boolean now) {
     return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, origin, now, routed, joined);
+        spec,
+        phase,
+        lineage,
+        revision,
+        createdMillis,
+        aliases,
+        origin,
+        now,
+        routed,
+        joined,
+        joinedTo);
   }
 
   public CollectionEntry asRouted() {
     return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, origin, shut, true, joined);
+        spec,
+        phase,
+        lineage,
+        revision,
+        createdMillis,
+        aliases,
+        origin,
+        shut,
+        true,
+        joined,
+        joinedTo);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
     return new CollectionEntry(
-        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut, routed, joined);
+        spec,
+        phase,
+        newLineage,
+        newRevision,
+        createdMillis,
+        aliases,
+        origin,
+        shut,
+        routed,
+        joined,
+        joinedTo);
   }
 
   public CollectionEntry with(Map<String, Alias> others) {
@@ -158,11 +220,22 @@ public record CollectionEntry(
         origin,
         shut,
         routed,
-        joined);
+        joined,
+        joinedTo);
   }
 
   public CollectionEntry with(CopyOrigin other) {
     return new CollectionEntry(
-        spec, phase, lineage, revision, createdMillis, aliases, other, shut, routed, joined);
+        spec,
+        phase,
+        lineage,
+        revision,
+        createdMillis,
+        aliases,
+        other,
+        shut,
+        routed,
+        joined,
+        joinedTo);
   }
 }

@@ -1,6 +1,5 @@
 package quillstone.records.api;
 
-import quillstone.records.backup.RestoreGate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +19,6 @@ import quillstone.api.index.Indices;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.PutValidator;
-import quillstone.control.CollectionOrders;
 import quillstone.control.ControlClient;
 import quillstone.control.RestoreProgress;
 import quillstone.control.state.BackupDescent;
@@ -50,6 +48,7 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.model.wire.MalformedException;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
+import quillstone.records.backup.RestoreGate;
 import quillstone.records.legacy.UnboundWrites;
 import quillstone.records.listing.KnownVersions;
 import quillstone.records.listing.Listings;

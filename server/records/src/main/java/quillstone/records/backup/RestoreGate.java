@@ -1,7 +1,5 @@
 package quillstone.records.backup;
 
-import quillstone.model.cluster.FeatureVersion;
-import quillstone.control.state.Restore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import quillstone.control.Controllers;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Restoration;
+import quillstone.control.state.Restore;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.ForwardingDocuments;
@@ -16,7 +16,6 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.PartialWrites;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.model.schema.CollectionEntry;
 
 /**
  * Refuses plain writes until the collection's restore has ended. One that found its id absent would

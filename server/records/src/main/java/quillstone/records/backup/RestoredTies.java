@@ -1,6 +1,5 @@
 package quillstone.records.backup;
 
-import quillstone.model.document.Action;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Documents;

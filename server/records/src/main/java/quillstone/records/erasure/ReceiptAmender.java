@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.Memberships;
 import quillstone.control.state.UnpurgedShards;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -30,6 +32,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Standby;
 import quillstone.records.lineage.ClearedShards;
+import quillstone.records.lineage.RivalReceipts;
 import quillstone.records.lineage.StandbyLinks;
 
 /**
@@ -194,18 +197,21 @@ final class ReceiptAmender {
       return;
     }
     String id = takedown.key().id();
+    // A closed receipt gives way to none, and would replace the one that its rival had left.
+    Map<CollectionEntry, Write> rivals = replacementsAmong(members, held);
     boolean gone =
-        IntStream.range(0, held.size())
-            .allMatch(
-                i ->
-                    held.get(i).version().takenDown()
-                        && (saysErased(held.get(i)) || isClean.test(members.get(i), id)));
+        rivals.isEmpty()
+            && IntStream.range(0, held.size())
+                .allMatch(
+                    i ->
+                        held.get(i).version().takenDown()
+                            && (saysErased(held.get(i)) || isClean.test(members.get(i), id)));
     ShardSet all = ShardSet.unionOf(members, CollectionEntry::shards);
     for (int i = 0; i < held.size(); i++) {
       Change own = held.get(i);
-      Write write = null;
+      Write write = rivals.get(members.get(i));
       if (!own.version().takenDown()) {
-        write = Receipt.parse(takedown.body()).withErased(null).takedown(id);
+        write = RivalReceipts.copyOf(takedown);
       } else if (gone && (!saysErased(own) || isOutgrown(own, all, members.size()))) {
         Receipt closed = Receipt.parse(own.body()).withErased(closing.erased);
         write = ClearedShards.replacing(own, closed, closing.cleared);
@@ -214,6 +220,17 @@ final class ReceiptAmender {
         writes.computeIfAbsent(members.get(i), _ -> new ArrayList<>()).add(write);
       }
     }
+  }
+
+  private static Map<CollectionEntry, Write> replacementsAmong(
+      List<CollectionEntry> members, List<Change> held) {
+    var takedowns = new HashMap<Integer, Change>();
+    for (int i = 0; i < held.size(); i++) {
+      if (held.get(i).version().takenDown()) {
+        takedowns.put(members.get(i).id(), held.get(i));
+      }
+    }
+    return RivalReceipts.replacements(Memberships.of(members), takedowns);
   }
 
   /** Whether a member has joined since it was closed, for which it does not speak yet. */

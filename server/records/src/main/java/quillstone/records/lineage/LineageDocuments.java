@@ -1,6 +1,7 @@
 package quillstone.records.lineage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.document.Receipt;
+import quillstone.control.state.Memberships;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.ForwardingDocuments;
@@ -54,20 +56,18 @@ public record LineageDocuments(
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    return spreading(documents().write(writes, terms), place -> writes.get(place).id(), terms);
+    return spreading(own -> own.write(writes, terms), place -> writes.get(place).id(), terms);
   }
 
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return spreading(documents().get(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
+    return spreading(own -> own.get(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
   }
 
   @Override
   public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
     return spreading(
-        documents().getWithoutSources(ids, timeoutNanos),
-        ids::get,
-        WriteTerms.within(timeoutNanos));
+        own -> own.getWithoutSources(ids, timeoutNanos), ids::get, WriteTerms.within(timeoutNanos));
   }
 
   @Override
@@ -76,13 +76,17 @@ public record LineageDocuments(
   }
 
   private CompletableFuture<List<Outcome>> spreading(
-      CompletableFuture<List<Outcome>> call, IntFunction<String> ids, WriteTerms terms) {
+      Function<Documents, CompletableFuture<List<Outcome>>> request,
+      IntFunction<String> ids,
+      WriteTerms terms) {
     long startNanos = nanos.getAsLong();
+    CollectionCatalog before = catalogs.get();
+    CompletableFuture<List<Outcome>> call = request.apply(documents());
     return call.thenCompose(
         outcomes -> {
           for (Outcome outcome : outcomes) {
             if (showsTakedown(outcome)) {
-              return new Spread(outcomes, ids, terms, startNanos).proceed();
+              return new Spread(outcomes, ids, terms, startNanos, before).proceed();
             }
           }
           return call;
@@ -123,7 +127,20 @@ public record LineageDocuments(
     /** By id and member, the takedowns that members have been seen to hold. */
     private final Map<String, Map<Integer, Change>> held = new HashMap<>();
 
-    Spread(List<Outcome> outcomes, IntFunction<String> ids, WriteTerms terms, long startNanos) {
+    /** The ids of the members as they were before the latest requests. */
+    private List<Integer> known;
+
+    Spread(
+        List<Outcome> outcomes,
+        IntFunction<String> ids,
+        WriteTerms terms,
+        long startNanos,
+        CollectionCatalog before) {
+      CollectionEntry own = requireNonNullElse(before.ownerOf(collection.id()), collection);
+      known =
+          Stream.concat(Stream.of(own), lineageOf(own, before).members().stream())
+              .map(CollectionEntry::id)
+              .toList();
       this.outcomes = new ArrayList<>(outcomes);
       this.ids = ids;
       this.terms = terms;
@@ -132,15 +149,22 @@ public record LineageDocuments(
 
     CompletableFuture<List<Outcome>> proceed() {
       CollectionCatalog catalog = catalogs.get();
-      List<CollectionEntry> heirs = heirs(catalog);
+      Memberships lineage = lineageIn(catalog);
+      List<CollectionEntry> all = lineage.members();
+      List<CollectionEntry> heirs = all.stream().filter(each -> !each.isClosing()).toList();
       if (heirs.isEmpty()) {
         return giveUp(places(_ -> true), Reason.INDEX_CHANGED, DELETED);
       }
+      if (!new HashSet<>(idsOf(all)).containsAll(known)) {
+        // A receipt may have given way to that of the member which has gone.
+        reached.clear();
+      }
+      known = idsOf(all);
       List<CollectionEntry> others =
-          heirs.stream().filter(heir -> !reached.contains(heir.id())).toList();
+          all.stream().filter(member -> !reached.contains(member.id())).toList();
       List<Integer> places = places(place -> !isKnownFinished(place, catalog));
       Map<CollectionEntry, List<Write>> replacements =
-          others.isEmpty() ? replacements(places, heirs) : Map.of();
+          others.isEmpty() ? replacements(places, lineage) : Map.of();
       if (places.isEmpty() || (others.isEmpty() && replacements.isEmpty())) {
         return giveUp(places(place -> isKeptByNone(place, heirs)), Reason.INDEX_CHANGED, DELETED);
       }
@@ -157,14 +181,14 @@ public record LineageDocuments(
     }
 
     private Map<CollectionEntry, List<Write>> replacements(
-        List<Integer> places, List<CollectionEntry> heirs) {
+        List<Integer> places, Memberships lineage) {
       var writes = new LinkedHashMap<CollectionEntry, List<Write>>();
       var seen = new HashSet<String>();
       for (int place : places) {
         Map<Integer, Change> theirs = held.get(ids.apply(place));
         if (theirs != null && seen.add(ids.apply(place))) {
           theirs.put(collection.id(), requireNonNull(takedownAt(place)));
-          RivalReceipts.replacements(heirs, theirs)
+          RivalReceipts.replacements(lineage, theirs)
               .forEach(
                   (member, write) ->
                       writes.computeIfAbsent(member, _ -> new ArrayList<>()).add(write));
@@ -198,35 +222,33 @@ public record LineageDocuments(
                 members.apply(each.getKey()).write(writes, left),
                 (_, theirs) -> {
                   for (int i = 0; i < writes.size(); i++) {
-                    noteReplaced(
-                        each.getKey(),
-                        requireNonNull(placesById.get(writes.get(i).id())),
-                        theirs.get(i));
+                    if (leftNanos <= 0 || !theirs.get(i).isIndexChanged()) {
+                      noteReceipt(
+                          each.getKey(),
+                          requireNonNull(placesById.get(writes.get(i).id())),
+                          theirs.get(i));
+                    }
                   }
                 });
       }
       return noted;
     }
 
-    private void noteReplaced(CollectionEntry member, List<Integer> places, Outcome theirs) {
+    private void noteReceipt(CollectionEntry member, List<Integer> places, Outcome theirs) {
       Change now = takedownIn(theirs);
       for (int place : places) {
         if (now == null) {
           withdraw(place, Reason.NO_MAJORITY, unreached(member));
         } else if (member.id() != collection.id()) {
-          noteHeld(member, now);
+          held.computeIfAbsent(now.key().id(), _ -> new HashMap<>()).put(member.id(), now);
         } else if (outcomes.get(place) instanceof Outcome.Written own) {
           outcomes.set(place, new Outcome.Written(now.head(), own.wasLive(), now.body()));
         } else if (outcomes.get(place) instanceof Outcome.Found) {
           outcomes.set(place, new Outcome.Found(now));
-        } else {
+        } else if (showsTakedown(outcomes.get(place))) {
           lookedUp.put(place, now);
         }
       }
-    }
-
-    private void noteHeld(CollectionEntry member, Change takedown) {
-      held.computeIfAbsent(takedown.key().id(), _ -> new HashMap<>()).put(member.id(), takedown);
     }
 
     private Map<String, List<Integer>> byId(List<Integer> places) {
@@ -256,14 +278,20 @@ public record LineageDocuments(
     }
 
     /** A join may have renamed the lineage, and any member may have gone. */
-    private List<CollectionEntry> heirs(CollectionCatalog catalog) {
-      for (int id : reached) {
-        CollectionEntry member = catalog.ownerOf(id);
-        if (member != null) {
-          return catalog.heirsOf(member.lineage());
-        }
-      }
-      return List.of();
+    private Memberships lineageIn(CollectionCatalog catalog) {
+      return known.stream()
+          .flatMap(id -> Stream.ofNullable(catalog.ownerOf(id)))
+          .findFirst()
+          .map(member -> lineageOf(member, catalog))
+          .orElse(Memberships.of(List.of()));
+    }
+
+    private static Memberships lineageOf(CollectionEntry member, CollectionCatalog catalog) {
+      return Memberships.of(catalog.membersOf(member.lineage()));
+    }
+
+    private static List<Integer> idsOf(List<CollectionEntry> members) {
+      return members.stream().map(CollectionEntry::id).toList();
     }
 
     private CompletableFuture<Void> lookUp(List<Integer> places, long leftNanos) {
@@ -291,7 +319,7 @@ public record LineageDocuments(
       List<Write> takedowns =
           sharing.stream()
               .map(same -> requireNonNull(takedownAt(same.getFirst())))
-              .map(takedown -> reopened(takedown.key().id(), takedown.body()))
+              .map(RivalReceipts::copyOf)
               .toList();
       WriteTerms left = terms.withTimeout(leftNanos).onBehalfOf(Requester.INSIDE);
       CompletableFuture<Void> noted = completedFuture(null);
@@ -311,11 +339,7 @@ public record LineageDocuments(
       }
       for (int i = 0; i < sharing.size(); i++) {
         int first = sharing.get(i).getFirst();
-        Change takedown = takedownIn(theirs.get(i));
-        if (takedown != null) {
-          noteHeld(member, takedown);
-        }
-        if (foundDocument(theirs.get(i))) {
+        if (!member.isClosing() && foundDocument(theirs.get(i))) {
           outcomes.set(
               first,
               switch (outcomes.get(first)) {
@@ -324,8 +348,8 @@ public record LineageDocuments(
                 case Outcome other -> other;
               });
         }
-        if (!(theirs.get(i) instanceof Outcome.Written) && !again) {
-          sharing.get(i).forEach(place -> withdraw(place, Reason.NO_MAJORITY, unreached(member)));
+        if (!again) {
+          noteReceipt(member, sharing.get(i), theirs.get(i));
         }
       }
     }

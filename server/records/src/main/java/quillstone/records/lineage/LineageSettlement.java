@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.Memberships;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -45,11 +47,13 @@ final class LineageSettlement {
   private static final long WRITE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int TAKEDOWNS_PER_WRITE = 500;
 
+  private final Loop loop;
   private final LineageSteward.Means means;
   private final int lineage;
   private final long revision;
   private final List<CollectionEntry> members;
   private final List<CollectionEntry> heirs;
+  private final Memberships memberships;
   private final List<Standby> standbys;
   private final PersistentSteps steps;
   private final DepartingMembers departing;
@@ -65,11 +69,13 @@ final class LineageSettlement {
   LineageSettlement(Loop loop, LineageSteward.Means means, CollectionCatalog catalog, int lineage) {
     steps = new PersistentSteps(loop, this::isWanted);
     supplies = means.orders().client().state().featureVersion() < FeatureVersion.COVERAGE;
+    this.loop = loop;
     this.means = means;
     this.lineage = lineage;
     this.revision = catalog.revisionOf(lineage);
     this.members = catalog.membersOf(lineage);
     this.heirs = catalog.heirsOf(lineage);
+    this.memberships = Memberships.of(members);
     this.departing = new DepartingMembers(members, ClearedShards.knownIn(catalog));
     this.standbys = catalog.offsite().standbysOf(lineage);
   }
@@ -148,11 +154,13 @@ final class LineageSettlement {
         .giveRepeatable(new CollectionCommand.Settle(lineage, settled, anyTakedown));
   }
 
-  /** Those of an earlier entry would refuse every call. */
   private Documents documentsOf(CollectionEntry member) {
-    return means
-        .documents()
-        .apply(requireNonNullElse(means.catalog().ownerOf(member.id()), member));
+    return means.documents().apply(latest(member));
+  }
+
+  /** The documents of an earlier entry would refuse every call. */
+  private CollectionEntry latest(CollectionEntry member) {
+    return requireNonNullElse(means.catalog().ownerOf(member.id()), member);
   }
 
   private CompletableFuture<Page> takedownsOf(CollectionEntry member, Key after) {
@@ -202,9 +210,11 @@ final class LineageSettlement {
   }
 
   private CompletableFuture<Boolean> write(CollectionEntry heir, List<Write> writes) {
-    return documentsOf(heir)
-        .write(writes, WRITE_NANOS)
-        .thenApply(outcomes -> outcomes.stream().allMatch(Outcome.Written.class::isInstance));
+    return documentsOf(heir).write(writes, WRITE_NANOS).thenApply(LineageSettlement::areWritten);
+  }
+
+  private static boolean areWritten(List<Outcome> outcomes) {
+    return outcomes.stream().allMatch(Outcome.Written.class::isInstance);
   }
 
   private Step<Page> listing(CollectionEntry source, Key after) {
@@ -259,8 +269,46 @@ final class LineageSettlement {
               .limit(TAKEDOWNS_PER_WRITE)
               .map(change -> copyOf(change, source, heir, forerunners))
               .toList();
-      steps.addFirst(new Step<>(() -> write(heir, writes), done -> done));
+      steps.addFirst(
+          new Step<>(
+              () -> documentsOf(heir).write(writes, WRITE_NANOS),
+              LineageSettlement::areWritten,
+              held -> planRepeats(source, heir, writes, held)));
     }
+  }
+
+  /**
+   * A client may have repeated a takedown in the heir before its copy came. That receipt must give
+   * way while the deleted source can still be asked.
+   */
+  private void planRepeats(
+      CollectionEntry source, CollectionEntry heir, List<Write> copies, List<Outcome> held) {
+    if (!source.isClosing() || !memberships.members().contains(source)) {
+      return;
+    }
+    long since = memberships.togetherSince(source, heir);
+    var rivals = new ArrayList<Write>();
+    for (int i = 0; i < copies.size(); i++) {
+      if (held.get(i) instanceof Outcome.Written own
+          && RivalReceipts.mayGiveWay(own.head().version(), since)
+          && !Arrays.equals(own.receipt(), copies.get(i).body())) {
+        rivals.add(LineageDocuments.reopened(copies.get(i).id(), own.receipt()));
+      }
+    }
+    if (!rivals.isEmpty()) {
+      steps.addFirst(
+          new Step<>(
+              () -> throughout(heir).write(rivals, WRITE_NANOS), LineageSettlement::areWritten));
+    }
+  }
+
+  private Documents throughout(CollectionEntry member) {
+    return new LineageDocuments(
+        latest(member),
+        means.documents(),
+        means::catalog,
+        new FinishedTakedowns(List::of),
+        loop::nanos);
   }
 
   /**
@@ -293,6 +341,6 @@ final class LineageSettlement {
         return ClearedShards.copying(takedown, cleared.union(heir.shards()));
       }
     }
-    return LineageDocuments.reopened(takedown.key().id(), takedown.body());
+    return RivalReceipts.copyOf(takedown);
   }
 }

@@ -3,93 +3,114 @@ package quillstone.records.lineage;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import quillstone.api.document.Receipt;
+import quillstone.control.state.Memberships;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.schema.CollectionEntry;
 
 /**
  * Settles between the receipts that different members of a lineage have stored for one id.
  *
- * <p>The <em>term</em> of an open receipt is the view of the last change of members before it
- * began. Its rivals are those of the same term, in the members of that time. One of an earlier
- * term, or one that has ever said erased, may have been acknowledged apart, and is left alone, as
- * are its copies. A rival gives way to the earliest of those, or if there is none, to the earliest
- * rival. It was not acknowledged, since an answer waits until nothing is left to replace. A later
- * join changes none of this, so coordinators that have and have not heard of it decide alike.
+ * <p>A member's receipt is <em>bound</em> to another member if it is open, and began while the two
+ * were together. It cannot then have been acknowledged without a look at that one's, and gives way
+ * to it if that is earlier. An answer waits until nothing is left to give way. The rule concerns
+ * two members at a time, so no later join or deletion makes an acknowledged receipt give way, and
+ * coordinators that have and have not heard of one decide alike.
+ *
+ * <p>Clocks may differ. So a client's own receipt first gives way to one that is not bound to it in
+ * turn, whatever their times.
  */
-final class RivalReceipts {
-  private static final Comparator<Change> EARLIEST_FIRST =
-      Comparator.<Change, Instant>comparing(held -> Receipt.parse(held.body()).time())
-          .thenComparing(Change::body, Arrays::compare);
+public final class RivalReceipts {
+  /** A member's takedown, and its receipt without what only that member knows. */
+  private record Held(CollectionEntry member, Change takedown, Instant time, byte[] receipt) {
+    static Held of(CollectionEntry member, Change takedown) {
+      byte[] open = LineageDocuments.reopened(takedown.key().id(), takedown.body()).body();
+      return new Held(member, takedown, Receipt.parse(open).time(), open);
+    }
+  }
 
-  private RivalReceipts() {}
+  private static final Comparator<Held> EARLIEST_FIRST =
+      Comparator.comparing(Held::time).thenComparing(Held::receipt, Arrays::compare);
+
+  private final Memberships lineage;
+  private final List<Held> earliestFirst;
+
+  private RivalReceipts(Memberships lineage, List<Held> held) {
+    this.lineage = lineage;
+    earliestFirst = held.stream().sorted(EARLIEST_FIRST).toList();
+  }
+
+  /** The write that gives another member this takedown, unless it has one. */
+  public static Write copyOf(Change takedown) {
+    return LineageDocuments.reopened(takedown.key().id(), takedown.body())
+        .onCondition(new Condition.Carries());
+  }
 
   /**
    * The write that each member needs, if any.
    *
    * @param held the id's takedown in each member, by the member's id
    */
-  static Map<CollectionEntry, Write> replacements(
-      List<CollectionEntry> members, Map<Integer, Change> held) {
+  public static Map<CollectionEntry, Write> replacements(
+      Memberships lineage, Map<Integer, Change> held) {
+    List<CollectionEntry> members = lineage.members();
     if (!members.stream().allMatch(member -> held.containsKey(member.id()))
         || areAlike(List.copyOf(held.values()))) {
       return Map.of();
     }
-    var terms = new TreeSet<>(members.stream().map(CollectionEntry::memberSince).toList());
-    for (long term : terms) {
-      Map<CollectionEntry, Write> writes = ofTerm(term, terms.higher(term), members, held);
-      if (!writes.isEmpty()) {
-        return writes; // A later term may have copies of the receipts that these replace.
-      }
-    }
-    return Map.of();
+    var rivals =
+        new RivalReceipts(
+            lineage,
+            members.stream()
+                .map(member -> Held.of(member, requireNonNull(held.get(member.id()))))
+                .toList());
+    Map<CollectionEntry, Write> first = rivals.givingWayTo(rivals::standingBefore);
+    return first.isEmpty() ? rivals.givingWayTo(rivals::earlierThan) : first;
   }
 
-  /** The next term is null for the present one. */
-  private static Map<CollectionEntry, Write> ofTerm(
-      long term, @Nullable Long next, List<CollectionEntry> members, Map<Integer, Change> held) {
-    var recent = new LinkedHashMap<CollectionEntry, Change>();
-    var older = new ArrayList<Change>();
-    for (CollectionEntry member : members) {
-      if (member.memberSince() > term) {
-        continue;
-      }
-      Change own = requireNonNull(held.get(member.id()));
-      boolean open = own.version().external() == 0;
-      if (!open && next != null) {
-        return Map.of(); // It may have been of a later term.
-      }
-      if (!open || own.version().begunBy() < term) {
-        older.add(own);
-      } else if (next == null || own.version().begunBy() < next) {
-        recent.put(member, own);
-      }
-    }
-    List<Receipt> standing =
-        (older.isEmpty()
-                ? recent.values().stream().sorted(EARLIEST_FIRST).limit(1)
-                : older.stream().sorted(EARLIEST_FIRST))
-            .map(each -> Receipt.parse(each.body()).withErased(null))
-            .toList();
+  /** Whether the receipt of that version may yet give way to some member's. */
+  static boolean mayGiveWay(Version takedown, long togetherSince) {
+    // One with no ballot is of 0.6, which acknowledged it without a look at any other.
+    return takedown.external() == 0 && takedown.hasBallot() && takedown.begunBy() >= togetherSince;
+  }
+
+  private Map<CollectionEntry, Write> givingWayTo(Function<Held, Stream<Held>> rivals) {
     var writes = new LinkedHashMap<CollectionEntry, Write>();
-    recent.forEach(
-        (member, own) -> {
-          if (!standing.contains(Receipt.parse(own.body()))) {
-            var rival = new Condition.Stands(own.version().writeId());
-            writes.put(member, standing.getFirst().takedown(own.key().id()).onCondition(rival));
-          }
-        });
+    for (Held own : earliestFirst) {
+      var stands = new Condition.Stands(own.takedown.version().writeId());
+      rivals
+          .apply(own)
+          .findFirst()
+          .filter(rival -> EARLIEST_FIRST.compare(rival, own) != 0)
+          .ifPresent(rival -> writes.put(own.member, copyOf(rival.takedown).onCondition(stands)));
+    }
     return writes;
+  }
+
+  private Stream<Held> standingBefore(Held own) {
+    return own.takedown.version().carriesReceipt()
+        ? Stream.empty()
+        : earliestFirst.stream().filter(other -> isBound(own, other) && !isBound(other, own));
+  }
+
+  private Stream<Held> earlierThan(Held own) {
+    return earliestFirst.stream()
+        .takeWhile(other -> EARLIEST_FIRST.compare(other, own) < 0)
+        .filter(other -> isBound(own, other));
+  }
+
+  private boolean isBound(Held own, Held other) {
+    return mayGiveWay(own.takedown.version(), lineage.togetherSince(own.member, other.member));
   }
 
   private static boolean areAlike(List<Change> all) {

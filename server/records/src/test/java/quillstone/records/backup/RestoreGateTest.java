@@ -1,8 +1,5 @@
 package quillstone.records.backup;
 
-import quillstone.model.cluster.NodeId;
-import quillstone.model.cluster.Member;
-import quillstone.model.cluster.FeatureVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +18,9 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Delta;
 import quillstone.control.state.Restore;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;

@@ -386,8 +386,9 @@ final class Operation {
   }
 
   long clientsWriteId(long random) {
-    boolean unnumbered = last.write != null && last.write.isUnversioned();
-    return WriteIds.ofClient(documentCall.collection().revision(), unnumbered, random);
+    Write write = last.write;
+    boolean marked = write != null && (write.isUnversioned() || write.carriesReceipt());
+    return WriteIds.ofClient(documentCall.collection().revision(), marked, random);
   }
 
   /** This write as a change that follows the version that was read. */

@@ -166,7 +166,8 @@ public final class ExistenceClaims {
 
     /**
      * Whether its rank would put it above a routed put that overtook it, and so replace or delete
-     * another's document. That put waits for a write of this one's own routing to settle the matter.
+     * another's document. That put waits for a write of this one's own routing to settle the
+     * matter.
      */
     boolean wouldReplace(ExistenceClaim claim, Rank claimed) {
       return claim.leaves().routing() != null

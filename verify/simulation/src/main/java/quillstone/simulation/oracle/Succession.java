@@ -41,7 +41,7 @@ final class Succession {
     }
     long held = head.version().external();
     return switch (write.condition()) {
-      case Condition.Follows _, Condition.Copies _ ->
+      case Condition.Follows _, Condition.Copies _, Condition.Carries _ ->
           throw new IllegalArgumentException("no client can ask for it");
       case Condition.Stands(long writeId) -> head.version().writeId() == writeId;
       case null -> write.externalVersion() == 0 || write.externalVersion() > held;

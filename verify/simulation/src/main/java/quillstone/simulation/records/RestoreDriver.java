@@ -1,7 +1,5 @@
 package quillstone.simulation.records;
 
-import quillstone.model.cluster.FeatureVersion;
-import quillstone.control.state.Command;
 import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
 import static quillstone.simulation.oracle.Promise.RESTORE_ENDS_WHOLE;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -11,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.RestoreProgress;
+import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
