@@ -6,6 +6,6 @@
 
 **Fix.** A bulk is sent patiently: only silence counts, and 60 s of it stop the command, which says to run it again.
 
-**Rejected.** To send that bulk to another coordinator. The frozen one could wake and store its copy over a later line of the same id.
+**At first rejected.** To send that bulk to another coordinator. The frozen one could wake and store its copy over a later line of the same id. [It now is sent](load-stops-when-one-of-its-coordinators-dies.md), and only such a line stops the load.
 
 **Test.** `BulkSenderTest`.

@@ -525,6 +525,10 @@ final class Call {
       // Such a write may yet take effect. Sending it again could apply it twice, and an earlier
       // refusal no longer describes the call.
       boolean inDoubt = sent && !isRead();
+      if (inDoubt && patient != null && nowNanos - deadlineNanos >= 0) {
+        // Once it owes nothing it would seem the least busy, and the next call would wait as long.
+        router.readiness().found(coordinator, false);
+      }
       // With nothing else to give, it waits even for a stopped coordinator.
       if (!inDoubt && (keepTrying(nowNanos) || (refusal == null && !out.isEmpty()))) {
         return;
@@ -534,7 +538,7 @@ final class Call {
         result.complete(refusal);
       } else {
         String message = pools.get(coordinator).address() + ": " + reason;
-        result.completeExceptionally(new NoAnswerException(message, delivered > 0));
+        result.completeExceptionally(new NoAnswerException(message, delivered > 0, coordinator));
       }
     }
   }
