@@ -8,8 +8,6 @@ A lead of the fixer of the commands, a model, shown by the next one, a model, wi
 
 **Fix.** There it writes the dotted name. `restore` compares fields by their paths, so an earlier backup still restores into a cluster that was created with the original mapping file.
 
-**Cost.** The `mapping.json` of such an earlier backup is still refused, with that message. Accepting it would also index the fields of any disabled object that lists some.
-
 **Test.** `MappingJsonTest.readsBackAPathThatIsDisabledAndHasFields`.
 
-**Still open.** A disabled object's `properties` are now accepted and ignored, so that earlier file is read without the field. `readsItAsAnEarlyReleasesBackupHasIt` shows that, and is expected to fail. What `restore` then says was not tried.
+**The backups that f9b1651 had written already.** A disabled object's `properties` came to be accepted and ignored, so such a file was read without the field, and `restore` then refused the index and advised that very file. `NestedFields` now gives those fields their dotted names, wherever a stored definition is read. That release wrote `properties` before `type` and `enabled`, which tells its files from a mapping that lists fields only to have them ignored. To have `restore` add the fields would have marked them as late. `readsItAsAnEarlyReleasesBackupHasIt` now has that release's very text, and reads it as a restore does.

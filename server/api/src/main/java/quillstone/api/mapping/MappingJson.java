@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import quillstone.api.input.Options;
+import quillstone.api.legacy.NestedFields;
 import quillstone.http.ApiException;
 import quillstone.http.Limits;
 import quillstone.model.schema.FieldRules.Dynamic;
@@ -35,12 +37,12 @@ public final class MappingJson {
    * @throws IllegalArgumentException naming everything that is wrong or not supported
    */
   public static Mapping parse(byte[] json) {
-    return read(json, false, Dynamic.FALSE, Reading.NEW);
+    return read(() -> Options.parse("mapping", json), false, Dynamic.FALSE, Reading.NEW);
   }
 
   /** The same for an index that a request creates, which by default maps unknown fields. */
   public static Mapping parseCreated(byte[] json) {
-    return read(json, false, Dynamic.TRUE, Reading.NEW);
+    return read(() -> Options.parse("mapping", json), false, Dynamic.TRUE, Reading.NEW);
   }
 
   /** The same for what a cluster says of an index, which has more in it, such as its shards. */
@@ -49,8 +51,8 @@ public final class MappingJson {
   }
 
   /**
-   * The same for a definition that release 5c2822c0 may have accepted, such as a backup's. If its
-   * analyzers are sound only as they were read then, they are read so.
+   * The same for a definition that an earlier release may have written, such as a backup's. If its
+   * analyzers are sound only as 5c2822c0 read them, they are read so.
    *
    * @param usual what becomes of unknown fields if the mapping does not say
    */
@@ -60,10 +62,10 @@ public final class MappingJson {
 
   private static Mapping readStored(byte[] json, boolean described, Dynamic usual) {
     try {
-      return read(json, described, usual, Reading.NEW);
+      return read(() -> stored(json), described, usual, Reading.NEW);
     } catch (IllegalArgumentException refusal) {
       try {
-        return read(json, described, usual, Reading.OLD);
+        return read(() -> stored(json), described, usual, Reading.OLD);
       } catch (IllegalArgumentException _) {
         throw refusal;
       }
@@ -82,9 +84,17 @@ public final class MappingJson {
     }
   }
 
-  private static Mapping read(byte[] json, boolean described, Dynamic usual, Reading reading) {
+  private static Options stored(byte[] json) {
+    Options definition = Options.parse("mapping", json);
+    if (definition.node("mappings") instanceof ObjectNode mappings) {
+      NestedFields.flatten(mappings);
+    }
+    return definition;
+  }
+
+  private static Mapping read(Supplier<Options> json, boolean described, Dynamic usual, Reading reading) {
     try {
-      return new MappingReader(Options.parse("mapping", json), reading).read(described, usual);
+      return new MappingReader(json.get(), reading).read(described, usual);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }

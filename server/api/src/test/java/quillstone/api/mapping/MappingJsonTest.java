@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.schema.FieldRules;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.testkit.KnownBug;
 
 class MappingJsonTest {
   @Test
@@ -58,13 +58,20 @@ class MappingJsonTest {
   }
 
   @Test
-  @KnownBug("a-backups-mapping-is-refused-if-a-disabled-object-has-a-field")
   void readsItAsAnEarlyReleasesBackupHasIt() {
     String nested =
-        "{'properties':{'title':{'type':'text'},"
-            + "'meta':{'enabled':false,'properties':{'x':{'type':'keyword'}}}}}";
+        """
+        {"mappings":{"dynamic":"false","properties":{
+          "title":{"type":"text"},
+          "meta":{"properties":{"x":{"type":"keyword"},"y":{"properties":{"z":{"type":"long"}}}},
+                  "type":"object","enabled":false},
+          "notes":{"type":"object","enabled":false,"properties":{"ignored":{"type":"text"}}}}}}
+        """;
 
-    assertThat(parse(nested).fields()).map(Field::name).contains("meta.x");
+    Mapping read = MappingJson.parseStored(nested.getBytes(UTF_8), FieldRules.Dynamic.FALSE);
+
+    assertThat(read.fields()).map(Field::name).containsExactlyInAnyOrder("title", "meta.x", "meta.y.z");
+    assertThat(read.disabled()).containsExactlyInAnyOrder("meta", "notes");
   }
 
   @Test

@@ -1,0 +1,2 @@
+/** Reads the definitions that only earlier releases wrote. */
+package quillstone.api.legacy;
