@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,10 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import quillstone.testkit.KnownBug;
 
 class JsonRecordsTest {
   private static final String A = "{\"id\":\"é\",\"n\":[1.50,1e400,[]],\"half\":\"\\uD800\"}";
+  private static final String CHECKED_ZSTD = "zstd with a checksum";
   private static final String B = "{\"id\":2}";
 
   @TempDir Path folder;
@@ -123,7 +125,7 @@ class JsonRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"gz", "bzip2"})
+  @ValueSource(strings = {"gz", "bzip2", CHECKED_ZSTD})
   void noFlippedBitGivesAGarbledRecord(String compression) throws IOException {
     List<String> sound = IntStream.range(0, 300).mapToObj("{\"id\":%d}"::formatted).toList();
     // It is longer than any buffer, so that the first record comes before the checksum.
@@ -144,11 +146,15 @@ class JsonRecordsTest {
     }
   }
 
-  /** The library writes zstd with no checksum, as most do. */
+  /** So no reader could refuse the one and take the other, just as with plain text. */
   @Test
-  @KnownBug("load-of-a-damaged-gzip-stores-garbled-records-and-blames-a-later-line")
-  void norInZstdWithNoChecksum() throws IOException {
-    noFlippedBitGivesAGarbledRecord("zstd");
+  void aDamagedZstdFileWithNoChecksumCanBeTheSoundFileOfOtherRecords() throws IOException {
+    String padding = "\n".repeat(1_000);
+    byte[] damaged = compressed("zstd", ("{\"id\":2}" + padding).getBytes(UTF_8));
+    damaged[new String(damaged, ISO_8859_1).indexOf("2}")] ^= 1;
+
+    assertThat(damaged).isEqualTo(compressed("zstd", ("{\"id\":3}" + padding).getBytes(UTF_8)));
+    assertThat(read(damaged)).containsExactly("{\"id\":3}");
   }
 
   @ParameterizedTest
@@ -184,7 +190,7 @@ class JsonRecordsTest {
 
   private static byte[] compressed(String compression, byte[] content) throws IOException {
     var bytes = new ByteArrayOutputStream();
-    try (var out = new CompressorStreamFactory().createCompressorOutputStream(compression, bytes)) {
+    try (OutputStream out = compression.equals(CHECKED_ZSTD) ? new ZstdOutputStream(bytes).setChecksum(true) : new CompressorStreamFactory().createCompressorOutputStream(compression, bytes)) {
       out.write(content);
     }
     return bytes.toByteArray();
