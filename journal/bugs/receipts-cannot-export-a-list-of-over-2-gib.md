@@ -8,6 +8,8 @@ Case: `receipts-cannot-export-a-list-of-over-2-gib`. Found by the operator teste
 
 **Fix.** The list goes to a nameless temporary file, and the earlier one is read line by line.
 
-**Cost.** The list is written twice. The command still holds every id in its heap, and `restore` every receipt.
+**Cost.** The list is written twice.
+
+**The same elsewhere.** Both commands have since come to compare ids on disk (`IdDifference`). `restore --mapping` still had 16 bytes of heap for each taken-down id, and three times that while it sorted them. `IdSet` is now a table in a temporary file (`IdSetTest`).
 
 **Test.** `OperatorSlipsTest.aListOfTakedownsMayBeLargerThanTheCommandsHeap`.

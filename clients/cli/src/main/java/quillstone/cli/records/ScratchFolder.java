@@ -1,6 +1,11 @@
 package quillstone.cli.records;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.util.IOUtils;
@@ -19,6 +24,11 @@ final class ScratchFolder implements AutoCloseable {
 
   static Path ofTheSystem() {
     return Path.of(System.getProperty("java.io.tmpdir"));
+  }
+
+  /** An empty file that no other program can open, and that goes when it is closed. */
+  static FileChannel namelessFileIn(Path folder) throws IOException {
+    return FileChannel.open(Files.createTempFile(folder, ".quillstone", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   Path path() {
