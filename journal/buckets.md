@@ -35,7 +35,7 @@ A restore verifies every object, and reads it again to write it. From a disk tha
 
 - A restore downloads the backup two to five times: to verify it, for its takedowns, for a dynamic mapping's fields, and to write it. An increment reads its whole chain once.
 - The ids of takedowns are still sorted in `java.io.tmpdir`, and a restore keeps its checked copy of the list there.
-- Only SeaweedFS has been tried. A store that ignores the conditions loses the guard against two commands at once, and nothing else.
+- Only SeaweedFS has been tried. A store that ignores the conditions has [another guard](stores-that-ignore-conditions.md).
 
 ## Figures
 

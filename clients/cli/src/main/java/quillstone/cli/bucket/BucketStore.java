@@ -51,20 +51,26 @@ record BucketStore(ObjectStore store, Location.InBucket place) implements Backup
 
   @Override
   public void replace(String name, byte[] content) throws IOException {
-    write(name, content, ObjectWriter.Condition.ANY);
+    try (var writer = ObjectWriter.of(store, place.child(name), content)) {
+      writer.commit();
+    }
   }
 
   @Override
   public void conclude(String name, byte[] content) throws IOException {
-    write(name, content, ObjectWriter.Condition.ABSENT);
+    ExclusiveCommit.create(store, place.child(name), content);
+  }
+
+  @Override
+  public boolean concludeForAnother(String name, List<String> present) throws IOException {
+    return ExclusiveCommit.takeOver(store, place.child(name), present);
   }
 
   /** An upload that was never completed has text too, though no listing of objects shows it. */
   @Override
   public void discard(List<String> names) throws IOException {
     for (String name : names) {
-      String key = place.child(name).key();
-      store.call(place, s3 -> s3.deleteObject(it -> it.bucket(place.bucket()).key(key)));
+      store.delete(place.child(name));
     }
     String ofShards = place.prefix() + "shard-";
     List<MultipartUpload> open =
@@ -105,14 +111,6 @@ record BucketStore(ObjectStore store, Location.InBucket place) implements Backup
   @Override
   public String toString() {
     return place.toString();
-  }
-
-  private void write(String name, byte[] content, ObjectWriter.Condition condition)
-      throws IOException {
-    try (var writer = new ObjectWriter(store, place.child(name))) {
-      writer.stream().write(content);
-      writer.commit(condition);
-    }
   }
 
   private String nameOf(String key) {

@@ -32,7 +32,7 @@ public sealed interface Location {
     private static final Pattern URL =
         Pattern.compile("s3://([A-Za-z0-9][\\w.-]{1,254})(?:/(.*?))?/?");
 
-    /** A key may have 1,024 bytes, and a backup's own names take up to 40. */
+    /** A key may have 1,024 bytes, and the names that are added take up to 68. */
     private static final int MAX_KEY_BYTES = 900;
 
     /** What the keys of all below it begin with. */
@@ -42,6 +42,15 @@ public sealed interface Location {
 
     InBucket child(String name) {
       return new InBucket(bucket, prefix() + name);
+    }
+
+    /** The last step of its key. */
+    String name() {
+      return key.substring(key.lastIndexOf('/') + 1);
+    }
+
+    InBucket sibling(String name) {
+      return new InBucket(bucket, key.substring(0, key.lastIndexOf('/') + 1) + name);
     }
 
     @Override

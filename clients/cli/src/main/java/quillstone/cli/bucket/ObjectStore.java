@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -32,6 +33,7 @@ import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** One endpoint's client, which outlasts about a minute of failures. Thread-safe. */
 final class ObjectStore {
@@ -163,6 +165,30 @@ final class ObjectStore {
     } catch (SdkException e) {
       throw new IOException("%s: %s".formatted(place, rootOf(e).getMessage()), e);
     }
+  }
+
+  /** The status with which the store made a {@link #call} fail, or 0. */
+  static int statusOf(IOException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof S3Exception refusal) {
+        return refusal.statusCode();
+      }
+    }
+    return failure instanceof NoSuchFileException ? 404 : 0;
+  }
+
+  /** The objects in the place's bucket whose keys begin so. */
+  List<S3Object> list(Location.InBucket place, String prefix) throws IOException {
+    return call(
+        place,
+        s3 ->
+            s3.listObjectsV2Paginator(it -> it.bucket(place.bucket()).prefix(prefix)).contents().stream()
+                .filter(each -> each.key().startsWith(prefix))
+                .toList());
+  }
+
+  void delete(Location.InBucket object) throws IOException {
+    call(object, s3 -> s3.deleteObject(it -> it.bucket(object.bucket()).key(object.key())));
   }
 
   /** The library signs all attempts of a call with the credentials that it began with. */

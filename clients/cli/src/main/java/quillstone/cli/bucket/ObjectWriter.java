@@ -18,13 +18,13 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.records.backup.BackupStore;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Writes an object of unknown length from memory: one part is sent while the next is filled. No
@@ -65,7 +65,7 @@ final class ObjectWriter implements BackupStore.Draft {
 
   private final ObjectStore store;
   private final Location.InBucket object;
-  private final Map<String, String> mark = Map.of(WRITER, UUID.randomUUID().toString());
+  private final String mark = UUID.randomUUID().toString();
   private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
   private Part filling = new Part();
   private @Nullable String upload;
@@ -95,6 +95,48 @@ final class ObjectWriter implements BackupStore.Draft {
     this.object = object;
   }
 
+  /** One that has been given all of its content. */
+  static ObjectWriter of(ObjectStore store, Location.InBucket object, byte[] content)
+      throws IOException {
+    var writer = new ObjectWriter(store, object);
+    try {
+      writer.stream.write(content);
+      return writer;
+    } catch (IOException e) {
+      IOUtils.closeWhileHandlingException(writer);
+      throw e;
+    }
+  }
+
+  ObjectStore store() {
+    return store;
+  }
+
+  Location.InBucket object() {
+    return object;
+  }
+
+  /** What tells its object from that of any other writer. */
+  String mark() {
+    return mark;
+  }
+
+  static @Nullable String markIn(Map<String, String> metadata) {
+    return metadata.entrySet().stream()
+        .filter(each -> each.getKey().equalsIgnoreCase(WRITER))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
+  }
+
+  boolean isInParts() {
+    return upload != null;
+  }
+
+  static IOException writtenMeanwhile(Location.InBucket object) {
+    return new IOException(object + " was written by another command meanwhile");
+  }
+
   @Override
   public OutputStream stream() {
     return stream;
@@ -118,8 +160,8 @@ final class ObjectWriter implements BackupStore.Draft {
     } catch (IOException e) {
       // A try whose answer was lost makes the next one fail.
       if (!isWritten()) {
-        throw e.getCause() instanceof S3Exception refusal && refusal.statusCode() == 412
-            ? new IOException(object + " was written by another command meanwhile", e)
+        throw ObjectStore.statusOf(e) == 412
+            ? (IOException) writtenMeanwhile(object).initCause(e)
             : e;
       }
     }
@@ -153,7 +195,7 @@ final class ObjectWriter implements BackupStore.Draft {
                     it ->
                         it.bucket(object.bucket())
                             .key(object.key())
-                            .metadata(mark)
+                            .metadata(Map.of(WRITER, mark))
                             .contentMD5(md5)
                             .ifMatch(condition.ifMatch)
                             .ifNoneMatch(condition.ifNoneMatch),
@@ -181,17 +223,22 @@ final class ObjectWriter implements BackupStore.Draft {
             + ": the answer was 200, but not the store's confirmation, so a gateway may have kept the upload from it");
   }
 
-  private void sendPart() throws IOException {
+  /** From now on it is written in parts, however short it is. Gives the upload's id. */
+  String beginUpload() throws IOException {
     if (upload == null) {
       upload =
           confirmed(
               s3 ->
                   s3.createMultipartUpload(
-                          it -> it.bucket(object.bucket()).key(object.key()).metadata(mark))
+                          it -> it.bucket(object.bucket()).key(object.key()).metadata(Map.of(WRITER, mark)))
                       .uploadId());
     }
+    return upload;
+  }
+
+  private void sendPart() throws IOException {
+    String id = beginUpload();
     awaitLastPart();
-    String id = upload;
     Part full = filling;
     int number = parts.size() + 1;
     parts.add(
@@ -252,7 +299,7 @@ final class ObjectWriter implements BackupStore.Draft {
       return store
           .call(object, s3 -> s3.headObject(it -> it.bucket(object.bucket()).key(object.key())))
           .metadata()
-          .containsValue(mark.get(WRITER));
+          .containsValue(mark);
     } catch (IOException _) {
       return false;
     }

@@ -35,9 +35,12 @@ public final class ReplacedObject implements Closeable {
     }
   }
 
-  /** Fails if the object has changed since {@link #earlier}. */
+  /**
+   * Fails if the object has changed since {@link #earlier}. After an {@link OvertakenException} the
+   * caller must write it anew.
+   */
   public void commit() throws IOException {
-    writer.commit(seen);
+    ExclusiveCommit.replace(writer, seen);
   }
 
   @Override

@@ -1,15 +1,10 @@
 package quillstone.cli.records;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -22,6 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quillstone.cli.bucket.Location;
+import quillstone.cli.bucket.OvertakenException;
 import quillstone.cli.bucket.ReplacedObject;
 import quillstone.cli.bucket.Stores;
 import quillstone.cli.client.Connection;
@@ -80,7 +76,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
         case Location.Local file -> exportTo(file.path());
         case null -> exportTo((Path) null);
       };
-    } catch (Export.OutdatedException e) {
+    } catch (Export.OutdatedException | OvertakenException e) {
       if (tries == 1) {
         throw e;
       }
@@ -116,8 +112,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
     Path folder = out == null ? ScratchFolder.ofTheSystem() : file(out).resolveSibling("");
     try (var session = new Session(connection, /* mayBeDeleted= */ true);
         var draft =
-            FileChannel.open(
-                Files.createTempFile(folder, ".receipts", null), READ, WRITE, DELETE_ON_CLOSE);
+ScratchFolder.namelessFileIn(folder);
         var scratch = new ScratchFolder(folder);
         var ids = new IdDifference(scratch)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));

@@ -39,6 +39,16 @@ public interface BackupStore {
   /** Like {@link #replace}, but it fails if there is such a file, or another command writes one. */
   void conclude(String name, byte[] content) throws IOException;
 
+  /**
+   * Ends a {@link #conclude} that another command has begun, with that one's content, if no other
+   * could be given any more. Gives whether it has.
+   *
+   * @param present as {@link #prepare} has just given them
+   */
+  default boolean concludeForAnother(String name, List<String> present) throws IOException {
+    return false;
+  }
+
   /** Removes these, and whatever interrupted commands have left that has no name. */
   void discard(List<String> names) throws IOException;
 
