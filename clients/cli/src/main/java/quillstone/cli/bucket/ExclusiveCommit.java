@@ -115,7 +115,8 @@ final class ExclusiveCommit {
    */
   private boolean heedsConditions() throws IOException {
     Location.InBucket trial = claims.trial();
-    Condition failing = seen.ifMatch() == null ? seen : new Condition('"' + "0".repeat(32) + '"', null);
+    Condition failing =
+        seen.ifMatch() == null ? seen : new Condition('"' + "0".repeat(32) + '"', null);
     int taken = 0;
     try {
       for (; taken < 2; taken++) {
@@ -169,7 +170,9 @@ final class ExclusiveCommit {
           requireOver(rivals, listed, lastWriter);
           rivals.forEach(claim -> claims.release(claim.place()));
           won = true;
-          return all.stream().filter(it -> it.author().equals(own.author()) && !own.is(it)).toList();
+          return all.stream()
+              .filter(it -> it.author().equals(own.author()) && !own.is(it))
+              .toList();
         }
         if (last) {
           throw rivals.isEmpty()

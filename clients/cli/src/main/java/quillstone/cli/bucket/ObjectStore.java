@@ -182,7 +182,10 @@ final class ObjectStore {
     return call(
         place,
         s3 ->
-            s3.listObjectsV2Paginator(it -> it.bucket(place.bucket()).prefix(prefix)).contents().stream()
+            s3
+                .listObjectsV2Paginator(it -> it.bucket(place.bucket()).prefix(prefix))
+                .contents()
+                .stream()
                 .filter(each -> each.key().startsWith(prefix))
                 .toList());
   }

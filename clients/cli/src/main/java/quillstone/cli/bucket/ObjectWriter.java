@@ -230,7 +230,10 @@ final class ObjectWriter implements BackupStore.Draft {
           confirmed(
               s3 ->
                   s3.createMultipartUpload(
-                          it -> it.bucket(object.bucket()).key(object.key()).metadata(Map.of(WRITER, mark)))
+                          it ->
+                              it.bucket(object.bucket())
+                                  .key(object.key())
+                                  .metadata(Map.of(WRITER, mark)))
                       .uploadId());
     }
     return upload;

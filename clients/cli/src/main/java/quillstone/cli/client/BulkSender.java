@@ -57,9 +57,15 @@ public final class BulkSender implements AutoCloseable {
   }
 
   private record Item(
-      String id, String lines, String place, Listener listener, boolean mayBeStored, int unanswered) {
+      String id,
+      String lines,
+      String place,
+      Listener listener,
+      boolean mayBeStored,
+      int unanswered) {
     Item after(int status) {
-      return new Item(id, lines, place, listener, mayBeStored || status == OUTCOME_UNKNOWN, unanswered);
+      return new Item(
+          id, lines, place, listener, mayBeStored || status == OUTCOME_UNKNOWN, unanswered);
     }
 
     Item afterNoAnswer() {

@@ -17,7 +17,9 @@ import java.nio.channels.FileChannel;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Some ids, as a hash table of their digests in a temporary file, of 32 bytes each. Thread-safe. */
+/**
+ * Some ids, as a hash table of their digests in a temporary file, of 32 bytes each. Thread-safe.
+ */
 final class IdSet {
   private static final int SLOT_BYTES = 2 * Long.BYTES;
 
@@ -62,8 +64,10 @@ final class IdSet {
         digests.flush();
         long listBytes = count * SLOT_BYTES;
         var set =
-            new IdSet(both.map(FileChannel.MapMode.READ_WRITE, listBytes, 2 * listBytes, Arena.ofAuto()));
-        var in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(both.position(0))));
+            new IdSet(
+                both.map(FileChannel.MapMode.READ_WRITE, listBytes, 2 * listBytes, Arena.ofAuto()));
+        var in =
+            new DataInputStream(new BufferedInputStream(Channels.newInputStream(both.position(0))));
         for (long i = 0; i < count; i++) {
           set.put(new UUID(in.readLong(), in.readLong()));
         }
@@ -85,11 +89,14 @@ final class IdSet {
   /** Where it is, or else the free slot in which it belongs. */
   private long placeOf(UUID digest) {
     long slots = table.byteSize() / SLOT_BYTES;
-    for (long slot = Math.floorMod(digest.getLeastSignificantBits(), slots); ; slot = (slot + 1) % slots) {
+    for (long slot = Math.floorMod(digest.getLeastSignificantBits(), slots);
+        ;
+        slot = (slot + 1) % slots) {
       long high = table.get(JAVA_LONG, slot * SLOT_BYTES);
       if (high == 0
           || (high == digest.getMostSignificantBits()
-              && table.get(JAVA_LONG, slot * SLOT_BYTES + Long.BYTES) == digest.getLeastSignificantBits())) {
+              && table.get(JAVA_LONG, slot * SLOT_BYTES + Long.BYTES)
+                  == digest.getLeastSignificantBits())) {
         return slot * SLOT_BYTES;
       }
     }

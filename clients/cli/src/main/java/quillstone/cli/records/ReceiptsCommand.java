@@ -111,8 +111,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
     // The list may be larger than the heap, and nothing is written until it is whole.
     Path folder = out == null ? ScratchFolder.ofTheSystem() : file(out).resolveSibling("");
     try (var session = new Session(connection, /* mayBeDeleted= */ true);
-        var draft =
-ScratchFolder.namelessFileIn(folder);
+        var draft = ScratchFolder.namelessFileIn(folder);
         var scratch = new ScratchFolder(folder);
         var ids = new IdDifference(scratch)) {
       var lines = new BufferedOutputStream(Channels.newOutputStream(draft));

@@ -28,7 +28,8 @@ final class ScratchFolder implements AutoCloseable {
 
   /** An empty file that no other program can open, and that goes when it is closed. */
   static FileChannel namelessFileIn(Path folder) throws IOException {
-    return FileChannel.open(Files.createTempFile(folder, ".quillstone", null), READ, WRITE, DELETE_ON_CLOSE);
+    return FileChannel.open(
+        Files.createTempFile(folder, ".quillstone", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   Path path() {

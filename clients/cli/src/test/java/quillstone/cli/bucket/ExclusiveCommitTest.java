@@ -169,7 +169,8 @@ class ExclusiveCommitTest {
   }
 
   private static void extend(SimpleStore store, String id) throws IOException {
-    try (var list = new ReplacedObject(store.client(), new Location.InBucket(SimpleStore.BUCKET, LIST));
+    try (var list =
+            new ReplacedObject(store.client(), new Location.InBucket(SimpleStore.BUCKET, LIST));
         TextLines earlier = list.earlier()) {
       list.stream().write(((earlier == null ? "" : earlier.next()) + id).getBytes(UTF_8));
       list.commit();

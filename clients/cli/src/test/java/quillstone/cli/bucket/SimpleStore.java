@@ -119,7 +119,9 @@ final class SimpleStore implements AutoCloseable {
     if (wanted != null && (stored == null || !stored.tag.equals(wanted))) {
       return stored == null ? 404 : 412;
     }
-    if (heeded.contains("If-None-Match") && headers.containsKey("If-None-Match") && stored != null) {
+    if (heeded.contains("If-None-Match")
+        && headers.containsKey("If-None-Match")
+        && stored != null) {
       return 412;
     }
     byte[] md5 = Base64.getDecoder().decode(headers.getFirst("Content-MD5"));

@@ -190,7 +190,10 @@ class JsonRecordsTest {
 
   private static byte[] compressed(String compression, byte[] content) throws IOException {
     var bytes = new ByteArrayOutputStream();
-    try (OutputStream out = compression.equals(CHECKED_ZSTD) ? new ZstdOutputStream(bytes).setChecksum(true) : new CompressorStreamFactory().createCompressorOutputStream(compression, bytes)) {
+    try (OutputStream out =
+        compression.equals(CHECKED_ZSTD)
+            ? new ZstdOutputStream(bytes).setChecksum(true)
+            : new CompressorStreamFactory().createCompressorOutputStream(compression, bytes)) {
       out.write(content);
     }
     return bytes.toByteArray();

@@ -39,7 +39,8 @@ public final class NestedFields {
   }
 
   private static boolean isDisabledWithFields(ObjectNode property) {
-    return keysOf(property).equals(OF_A_DISABLED_OBJECT) && !property.path("enabled").asBoolean(true);
+    return keysOf(property).equals(OF_A_DISABLED_OBJECT)
+        && !property.path("enabled").asBoolean(true);
   }
 
   private static List<String> keysOf(JsonNode object) {

@@ -92,7 +92,8 @@ public final class MappingJson {
     return definition;
   }
 
-  private static Mapping read(Supplier<Options> json, boolean described, Dynamic usual, Reading reading) {
+  private static Mapping read(
+      Supplier<Options> json, boolean described, Dynamic usual, Reading reading) {
     try {
       return new MappingReader(json.get(), reading).read(described, usual);
     } catch (ApiException e) {

@@ -70,7 +70,9 @@ class MappingJsonTest {
 
     Mapping read = MappingJson.parseStored(nested.getBytes(UTF_8), FieldRules.Dynamic.FALSE);
 
-    assertThat(read.fields()).map(Field::name).containsExactlyInAnyOrder("title", "meta.x", "meta.y.z");
+    assertThat(read.fields())
+        .map(Field::name)
+        .containsExactlyInAnyOrder("title", "meta.x", "meta.y.z");
     assertThat(read.disabled()).containsExactlyInAnyOrder("meta", "notes");
   }
 
