@@ -36,6 +36,11 @@ public record AnalyzerSpec(String name, String definition) {
     return !isShort() && !BuiltAnalyzers.SHARED.has(this);
   }
 
+  /** Bounds the heap of the analyzers that this process has built, and that no mapping uses. */
+  public static void keepSpareWithin(long bytes) {
+    BuiltAnalyzers.SHARED.keepSpareWithin(bytes);
+  }
+
   /** Does ahead of time what would make its first use slow. Throws as {@link #analyzer} does. */
   public void prepare() {
     if (isSlowToBuild()) {

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The analyzers that a process has built, one for each definition. One stays while a mapping that
- * has used it is in memory, and the limit on the catalog counts those. Any others share a 64th of
- * the heap. Thread-safe.
+ * has used it is in memory, and the limit on the catalog counts those. Any others share a little
+ * room. Thread-safe.
  */
 final class BuiltAnalyzers {
-  static final BuiltAnalyzers SHARED = new BuiltAnalyzers(Runtime.getRuntime().maxMemory() / 64);
+  static final BuiltAnalyzers SHARED = new BuiltAnalyzers(8 << 20);
 
   private static final int BYTES_PER_ANALYZER = 64 << 10;
   private static final int BYTES_PER_CHAR = 8;
@@ -65,6 +65,10 @@ final class BuiltAnalyzers {
       AnalysisDeadline.reportSlowWork();
     }
     return slot.build();
+  }
+
+  void keepSpareWithin(long bytes) {
+    recent.policy().eviction().orElseThrow().setMaximum(bytes);
   }
 
   boolean has(AnalyzerSpec spec) {

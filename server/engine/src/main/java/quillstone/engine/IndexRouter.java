@@ -47,7 +47,7 @@ import quillstone.store.state.NotHeldException;
  */
 public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   private final OpenCollections open;
-  private final long restingBytes;
+  private final long mostRestingBytes;
   private final CachedUnion whole;
   private final CachedUnion incomplete;
   private final ErasureTurns erasures;
@@ -66,7 +66,7 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
       IndexSettings settings,
       MeterRegistry meters)
       throws IOException {
-    restingBytes = settings.store().restingBytes();
+    mostRestingBytes = settings.store().restingBytes();
     open = new OpenCollections(folder, catalogs, gate, settings, meters);
     whole = new CachedUnion(open, SegmentStore::shards);
     incomplete = new CachedUnion(open, SegmentStore::incomplete);
@@ -314,7 +314,12 @@ public final class IndexRouter implements ShardStore, ShardSearcher, Closeable {
   public double memoryFill() {
     return Math.max(
         open.all().stream().mapToDouble(index -> index.store().memoryFill()).sum(),
-        (double) sum(SegmentStore::restingBytes) / restingBytes);
+        (double) restingBytes() / mostRestingBytes);
+  }
+
+  /** The heap that the stores take when nothing is under way. Any thread may call it. */
+  public long restingBytes() {
+    return sum(SegmentStore::restingBytes);
   }
 
   /** Stops as a crash would: what was applied since the last commits is left to the log. */

@@ -1,6 +1,7 @@
 package quillstone.engine;
 
 import quillstone.index.io.BlockPool;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.store.StoreSettings;
 
 /**
@@ -14,7 +15,7 @@ public record IndexSettings(
   private static final int MAX_SEARCH_THREADS = 12;
 
   public IndexSettings(int searchThreads, double costlySearchCores, StoreSettings store) {
-    this(searchThreads, costlySearchCores, store, Runtime.getRuntime().maxMemory());
+    this(searchThreads, costlySearchCores, store, HeapAccount.processBytes());
   }
 
   public IndexSettings withPool(BlockPool pool) {

@@ -2,8 +2,8 @@ package quillstone.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
-import java.util.concurrent.atomic.AtomicLong;
-import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 
 /**
  * Bounds the memory of answers, from when their parts are built until their last byte has left.
@@ -12,17 +12,19 @@ import quillstone.model.runtime.HeapAccount;
 final class AnswerBudget {
   private final long capacity;
   private final ServerClock clock;
-  private final AtomicLong held = new AtomicLong();
+  private final Allowance held;
   private volatile long lastRefusalNanos = Long.MIN_VALUE;
 
   AnswerBudget(String what, long capacity, ServerClock clock, MeterRegistry meters) {
     this.clock = clock;
     this.capacity = capacity;
-    meters.gauge("quillstone.http.bytes.in.flight", Tags.of("of", what), held);
+    held = Allowance.of(HeapShare.RESPONSES, capacity);
+    meters.gauge(
+        "quillstone.http.bytes.in.flight", Tags.of("of", what), held, Allowance::heldBytes);
   }
 
   boolean isHalfFull() {
-    return held.get() > capacity / 2;
+    return held.heldBytes() > capacity / 2;
   }
 
   /** An answer to a write is not refusable: that would tell its client that nothing was written. */
@@ -53,12 +55,14 @@ final class AnswerBudget {
         outgrown = true;
         throw tooLarge();
       }
-      long room = HeapAccount.OF_PROCESS.roomOf(capacity);
-      long before = held.getAndUpdate(b -> exempt || b + moreBytes <= room ? b + moreBytes : b);
-      if (!exempt && before + moreBytes > room) {
+      if (exempt) {
+        held.take(moreBytes);
+      } else if (!held.tryFit(moreBytes, bytes)) {
         lastRefusalNanos = clock.nanos();
         throw ApiException.overloaded(
-            "this node holds its limit of " + room + " bytes of responses: try again shortly");
+            "this node holds its limit of "
+                + held.roomBytes()
+                + " bytes of responses: try again shortly");
       }
       bytes = totalBytes;
     }
@@ -113,7 +117,7 @@ final class AnswerBudget {
     }
 
     private void holdExactly(long totalBytes) {
-      held.addAndGet(totalBytes - bytes);
+      held.take(totalBytes - bytes);
       bytes = totalBytes;
     }
 

@@ -65,8 +65,9 @@ public final class HttpServer implements AutoCloseable {
     /** Plain HTTP, open to whoever can reach the address. */
     public static Settings open(Address address) {
       // Bulks may hold this and one more body as large, and the other lanes have parts of it.
-      long forRequests = HeapShare.WRITE_REQUESTS.bytes() * 2 / 5;
-      long bytesInFlight = Math.min(Math.min(forRequests, HeapShare.RESPONSES.bytes()), 1 << 30);
+      long forRequests = HeapShare.UPLOADS.bytes() * 2 / 5;
+      long bytesInFlight =
+          Math.min(Math.min(forRequests, HeapShare.RESPONSES.bytes() / 2), 1 << 30);
       return new Settings(
           address, null, Authenticator.NONE, 10_000, bytesInFlight, Duration.ofSeconds(30));
     }

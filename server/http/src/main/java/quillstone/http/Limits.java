@@ -1,6 +1,7 @@
 package quillstone.http;
 
 import java.time.Duration;
+import quillstone.model.runtime.HeapAccount;
 
 /** What the server takes from clients. docs/guides/api.md lists these. */
 public final class Limits {
@@ -9,7 +10,7 @@ public final class Limits {
 
   /** The same for an index's definition, in which a restore sends all that has been added to it. */
   public static final int DEFINITION_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 96, BODY_BYTES, 16 << 20);
+      Math.clamp(HeapAccount.processBytes() / 96, BODY_BYTES, 16 << 20);
 
   public static final int URL_BYTES = 16 << 10;
   public static final int HEADER_BYTES = 16 << 10;

@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import quillstone.model.runtime.Allowance;
 
 /**
  * Bounds what one connection has read of pipelined requests that it would rather have left in the
@@ -17,10 +17,10 @@ final class ReadAhead {
   private static final int HEADER_BYTES = 128;
 
   private final long limitBytes;
-  private final AtomicLong roomOfNode;
+  private final Allowance roomOfNode;
   private long heldBytes;
 
-  ReadAhead(long limitBytes, AtomicLong roomOfNode) {
+  ReadAhead(long limitBytes, Allowance roomOfNode) {
     this.limitBytes = limitBytes;
     this.roomOfNode = roomOfNode;
   }
@@ -30,7 +30,7 @@ final class ReadAhead {
   }
 
   boolean hasRoom() {
-    return heldBytes < limitBytes && roomOfNode.get() > 0;
+    return heldBytes < limitBytes && roomOfNode.heldBytes() < roomOfNode.roomBytes();
   }
 
   /** Charges a piece of its request to the exchange. */
@@ -54,6 +54,6 @@ final class ReadAhead {
   private void add(Exchange exchange, long bytes) {
     exchange.readAheadBytes += bytes;
     heldBytes += bytes;
-    roomOfNode.addAndGet(-bytes);
+    roomOfNode.take(bytes);
   }
 }

@@ -16,8 +16,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.IdleThreads;
 import quillstone.transport.thread.SocketBeat;
 import quillstone.transport.thread.SocketThreads;
@@ -36,11 +36,11 @@ final class Resources implements AutoCloseable {
   final SocketBeat beat;
   final TreeBudget trees;
 
-  /** The bytes that are left for the {@link ReadAhead} of all connections. */
-  final AtomicLong readAheadRoom;
+  /** The room for the {@link ReadAhead} of all connections. */
+  final Allowance readAheadRoom;
 
   /** The same for requests that are thrown away, of which about a 32nd stays in memory. */
-  final AtomicLong discardRoom;
+  final Allowance discardRoom;
 
   /** For gzipped searches, whose timeouts must be known before they wait for a worker. */
   final ThreadPoolExecutor inflaters = pool("http-inflaters-");
@@ -62,14 +62,14 @@ final class Resources implements AutoCloseable {
       uploads.put(
           lane,
           new UploadBudget(
-              lane, lane.roomBytes(bytesInFlight), HeapAccount.OF_PROCESS, clock, meters));
+              lane, Allowance.of(HeapShare.UPLOADS, lane.roomBytes(bytesInFlight)), clock, meters));
       workers.put(lane, pool("http-" + lane.label().replace(' ', '-') + "-"));
     }
     searchAnswers = new AnswerBudget("search responses", bytesInFlight, clock, meters);
     otherAnswers = new AnswerBudget("responses", bytesInFlight, clock, meters);
     trees = new TreeBudget(bytesInFlight);
-    readAheadRoom = new AtomicLong(bytesInFlight / 4);
-    discardRoom = new AtomicLong(bytesInFlight * 2);
+    readAheadRoom = Allowance.of(HeapShare.PIPELINES, bytesInFlight / 4);
+    discardRoom = new Allowance(bytesInFlight * 2);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
   }

@@ -7,7 +7,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.Allowance;
 
 /**
  * Bounds the memory of request bodies by making their senders wait. Once it is full, the server
@@ -22,8 +22,8 @@ final class UploadBudget {
   private static final long NEWS_GAP_NANOS = 1_000_000_000;
 
   private final long capacity;
-  private final HeapAccount heap;
-  private final boolean isOfLargePuts;
+  private final Allowance heap;
+  private final boolean isOfRemovals;
   private final ServerClock clock;
   private final boolean mayWait;
   private final NavigableSet<Share> waiting =
@@ -31,20 +31,19 @@ final class UploadBudget {
           Comparator.<Share>comparingLong(share -> share.sinceNanos)
               .thenComparingLong(share -> share.number));
   private @Nullable Share overdrawn;
-  private long heldBytes;
   private long shares;
   private long lastShortNanos = Long.MIN_VALUE;
   private long nextNewsNanos = Long.MIN_VALUE;
 
-  UploadBudget(
-      Lane lane, long capacity, HeapAccount heap, ServerClock clock, MeterRegistry meters) {
+  UploadBudget(Lane lane, Allowance heap, ServerClock clock, MeterRegistry meters) {
     this.heap = heap;
-    this.isOfLargePuts = lane == Lane.WRITES || lane == Lane.BULKS;
+    this.isOfRemovals = lane == Lane.TAKEDOWNS || lane == Lane.REMOVALS;
     this.clock = clock;
     String what = lane.label();
     this.mayWait = lane != Lane.SEARCHES;
-    this.capacity = capacity;
-    meters.gauge("quillstone.http.bytes.in.flight", Tags.of("of", what), this, UploadBudget::held);
+    this.capacity = heap.limitBytes();
+    meters.gauge(
+        "quillstone.http.bytes.in.flight", Tags.of("of", what), heap, Allowance::heldBytes);
     meters.gauge("quillstone.http.uploads.waiting", Tags.of("of", what), this, UploadBudget::waits);
   }
 
@@ -67,9 +66,9 @@ final class UploadBudget {
     return !waiting.isEmpty() || lastShortNanos >= nanos;
   }
 
-  /** In a crowded heap large puts wait sooner, but none is refused sooner. */
+  /** While the reserve is short, bodies wait sooner. Deletes and takedowns do not. */
   private long room() {
-    return isOfLargePuts ? heap.roomOf(capacity) : capacity;
+    return isOfRemovals ? capacity : heap.roomBytes();
   }
 
   private void tellThoseWaiting() {
@@ -81,10 +80,6 @@ final class UploadBudget {
         share.onRoom.run();
       }
     }
-  }
-
-  private synchronized long held() {
-    return heldBytes;
   }
 
   private synchronized int waits() {
@@ -123,9 +118,9 @@ final class UploadBudget {
      */
     void growTo(long totalBytes, boolean moreToRead) {
       synchronized (UploadBudget.this) {
+        count(Math.max(0, totalBytes - bytes));
         long room = room();
-        heldBytes += Math.max(0, totalBytes - bytes);
-        bytes = Math.max(bytes, totalBytes);
+        long heldBytes = heap.heldBytes();
         if (heldBytes > room && overdrawn == null) {
           overdrawn = this;
         }
@@ -143,11 +138,22 @@ final class UploadBudget {
       }
     }
 
+    /** A body that is larger than its whole lane cannot wait its turn, and needs the reserve. */
+    private void count(long moreBytes) {
+      if (bytes + moreBytes <= capacity) {
+        heap.take(moreBytes);
+      } else if (!heap.tryBorrow(moreBytes, bytes)) {
+        throw ApiException.overloaded(
+            "this node's heap has no room for so large a request now: try again shortly");
+      }
+      bytes += moreBytes;
+    }
+
     void release() {
       synchronized (UploadBudget.this) {
         // One that only leaves the queue is no sign of progress.
         boolean wasDealtWith = bytes > 0 && !waits;
-        heldBytes -= bytes;
+        heap.release(bytes);
         bytes = 0;
         waits = false;
         waiting.remove(this);
@@ -159,6 +165,7 @@ final class UploadBudget {
           tellThoseWaiting();
         }
         long room = room();
+        long heldBytes = heap.heldBytes();
         while (!waiting.isEmpty() && (heldBytes < room || overdrawn == null)) {
           Share oldest = waiting.removeFirst();
           if (heldBytes >= room) {

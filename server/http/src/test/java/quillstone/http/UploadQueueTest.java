@@ -1,20 +1,23 @@
 package quillstone.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.util.concurrent.Ticker;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quillstone.http.UploadBudget.Share;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.HeapShare;
 
 class UploadQueueTest {
-  private final HeapAccount heap = new HeapAccount(1000);
+  private final HeapAccount heap = new HeapAccount(1 << 20);
   private final UploadBudget budget =
       new UploadBudget(
           Lane.BULKS,
-          100,
-          heap,
+          new Allowance(HeapShare.UPLOADS, 100, heap),
           new ServerClock(Ticker.newMockTicker()),
           new SimpleMeterRegistry());
   private final Share running = take(101, 0);
@@ -45,7 +48,8 @@ class UploadQueueTest {
 
   @Test
   void inACrowdedHeapBodiesComeOneAtATimeAndNoneIsRefused() {
-    heap.noteAlive(600, 0);
+    heap.divideAmong(Set.of());
+    heap.noteAlive(1 << 20);
     running.release();
 
     Share first = take(30, 0);
@@ -57,6 +61,20 @@ class UploadQueueTest {
     first.release();
     assertThat(second.mustWait()).isFalse();
     assertThat(third.mustWait()).isTrue();
+  }
+
+  @Test
+  void butOneThatIsLargerThanItsLaneIsRefusedUntilTheReserveHasRoom() {
+    running.release();
+    heap.divideAmong(Set.of());
+    var searches = new Allowance(HeapShare.SEARCHES, 1, heap);
+    searches.take(heap.freeBytes() - 100);
+    Share large = take(100, 0);
+
+    assertThatThrownBy(() -> large.growTo(200, true)).hasMessageContaining("no room");
+    searches.release(100);
+    large.growTo(200, true);
+    assertThat(large.mustWait()).isFalse();
   }
 
   private Share take(long bytes, long waitedNanos) {

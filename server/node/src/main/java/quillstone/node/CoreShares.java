@@ -3,6 +3,7 @@ package quillstone.node;
 import java.util.BitSet;
 import java.util.regex.Pattern;
 import quillstone.engine.IndexSettings;
+import quillstone.model.runtime.HeapAccount;
 
 /**
  * Divides a node's cores among its search threads. Left to itself, Linux in a virtual machine wakes
@@ -16,9 +17,9 @@ record CoreShares(int cores, int searchThreads) {
   private static final Pattern SEARCH_THREAD = Pattern.compile("index-search-(\\d+)\\s*");
 
   static CoreShares ofThisNode() {
-    Runtime jvm = Runtime.getRuntime();
-    int cores = jvm.availableProcessors();
-    return new CoreShares(cores, IndexSettings.forMachine(cores, jvm.maxMemory()).searchThreads());
+    int cores = Runtime.getRuntime().availableProcessors();
+    return new CoreShares(
+        cores, IndexSettings.forMachine(cores, HeapAccount.processBytes()).searchThreads());
   }
 
   /**

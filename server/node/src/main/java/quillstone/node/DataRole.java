@@ -18,6 +18,7 @@ import quillstone.engine.IndexRouter;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Requester;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.store.OpenOnlySearcher;
 import quillstone.records.erasure.Copies;
@@ -81,6 +82,7 @@ final class DataRole {
             settings,
             metrics);
     machine.onClose(index);
+    machine.followHeap(HeapShare.SEGMENTS, index::restingBytes);
     controllers.reportProblemsFrom(index::problems);
 
     // Replicas may start before the leaf does, and green must mean that they can be searched.

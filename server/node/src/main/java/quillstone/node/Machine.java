@@ -12,12 +12,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.analysis.AnalyzerSpec;
 import quillstone.control.client.MemoryFile;
 import quillstone.engine.IndexSettings;
 import quillstone.index.io.BlockPool;
@@ -25,6 +28,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.RedactedFailure;
@@ -66,6 +70,7 @@ final class Machine {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Faults faults = new Faults();
+  private final HeapWatch heap = new HeapWatch(HeapAccount.OF_PROCESS);
   private final int cores;
 
   private final List<FileDisk> disks = new CopyOnWriteArrayList<>();
@@ -79,6 +84,10 @@ final class Machine {
 
   Machine(NodeConfig config, LinkSecurity security, @Nullable Lodging lodging) throws IOException {
     this.lodging = lodging;
+    if (lodging == null) {
+      HeapAccount.OF_PROCESS.divideAmong(Set.copyOf(config.self().roles()));
+      AnalyzerSpec.keepSpareWithin(HeapShare.SPARE_ANALYZERS.bytes());
+    }
     cores = lodging == null ? Runtime.getRuntime().availableProcessors() : lodging.cores;
     warmsUp = config.warmUp();
     folder = new DataFolder(config.data(), config.self().id());
@@ -99,8 +108,7 @@ final class Machine {
   }
 
   private void watchProcess() {
-    HeapWatch.start(HeapAccount.OF_PROCESS);
-    metrics.gauge("quillstone.heap.crowded", HeapAccount.OF_PROCESS, it -> it.isCrowded() ? 1 : 0);
+    heap.start(metrics);
     new JvmGcMetrics().bindTo(metrics);
     new JvmMemoryMetrics().bindTo(metrics);
     new JvmThreadMetrics().bindTo(metrics);
@@ -124,7 +132,14 @@ final class Machine {
   }
 
   long heapBytes() {
-    return lodging == null ? Runtime.getRuntime().maxMemory() : lodging.heapBytes;
+    return lodging == null ? HeapAccount.processBytes() : lodging.heapBytes;
+  }
+
+  /** Names what measures the mappings or the segments. A lodger's are too few to count. */
+  void followHeap(HeapShare share, LongSupplier bytes) {
+    if (lodging == null) {
+      heap.follow(share, bytes);
+    }
   }
 
   IndexSettings indexSettings() {

@@ -19,6 +19,7 @@ import quillstone.control.ControlSettings;
 import quillstone.control.Controller;
 import quillstone.control.Founding;
 import quillstone.control.log.Standing;
+import quillstone.control.state.CatalogHeap;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.ControllerSet;
 import quillstone.control.state.OffsiteCommand;
@@ -27,6 +28,8 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.records.lineage.FolderReporter;
 import quillstone.transport.net.Address;
@@ -102,7 +105,15 @@ final class Membership {
       var folder = machine.folder().describe(config.self().address());
       FolderReporter.start(loop, client, new OffsiteCommand.Locate(config.self().id(), folder));
     }
-    client.reportHeap(Runtime.getRuntime().maxMemory());
+    client.reportHeap(HeapAccount.processBytes());
+    var _ =
+        client
+            .joined()
+            .thenRunAsync(
+                () ->
+                    machine.followHeap(
+                        HeapShare.MAPPINGS, CatalogHeap.measure(() -> client.state().catalog())),
+                Thread::startVirtualThread);
     TcpNetwork tcp = machine.tcp();
     tcp.followControllers(client::controllers, client::possibleControllers);
     client.watch(

@@ -19,6 +19,7 @@ import quillstone.model.runtime.TaskGroups;
  * @param diskBytes beyond twice the reserve
  * @param files how many more the process may open
  * @param threads how many more it may start
+ * @param heapCrowded whether the node itself needs the part of the reserve that a practice uses
  */
 record PracticeRoom(
     long memoryBytes, long diskBytes, long files, long threads, boolean heapCrowded) {
@@ -27,6 +28,9 @@ record PracticeRoom(
 
   /** The budget has a margin of its own below this one. */
   private static final long MARGIN_BYTES = 128 << 20;
+
+  /** A practice borrows nothing, so that it makes the node refuse nothing. It uses what is free. */
+  private static final long HEAP_BYTES = 192 << 20;
 
   private static final long DISK_BYTES = 256 << 20;
 
@@ -46,7 +50,7 @@ record PracticeRoom(
         spareBytesOf(folder),
         spareFiles(),
         TaskGroups.OF_PROCESS.spareThreads(),
-        HeapAccount.OF_PROCESS.isCrowded());
+        HeapAccount.OF_PROCESS.isCrowded() || HeapAccount.OF_PROCESS.freeBytes() < HEAP_BYTES);
   }
 
   boolean sufficesToBegin() {

@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.api.status.NodeUsage;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
@@ -109,7 +110,8 @@ final class UsageExchange implements NodeUsage.Source {
 
   private NodeUsage measure(Map<Integer, StoreSize> sizes) {
     Runtime jvm = Runtime.getRuntime();
-    return new NodeUsage(sizes, space(), jvm.totalMemory() - jvm.freeMemory(), jvm.maxMemory());
+    return new NodeUsage(
+        sizes, space(), jvm.totalMemory() - jvm.freeMemory(), HeapAccount.processBytes());
   }
 
   private Disk.Space space() {

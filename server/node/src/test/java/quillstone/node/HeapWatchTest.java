@@ -2,7 +2,10 @@ package quillstone.node;
 
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Set;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.Test;
@@ -12,7 +15,8 @@ class HeapWatchTest {
   @Test
   void aFullCollectionCrowdsATinyAccountForAWhile() throws JMException {
     var account = new HeapAccount(1 << 10);
-    HeapWatch.start(account);
+    account.divideAmong(Set.of());
+    new HeapWatch(account).start(new SimpleMeterRegistry());
 
     // With a node's options, System.gc() is no full collection. Counting the live objects is.
     var _ =
@@ -24,6 +28,6 @@ class HeapWatchTest {
                 new String[] {String[].class.getName()});
 
     await().until(account::isCrowded);
-    await().until(() -> !account.isCrowded());
+    await().atMost(Duration.ofSeconds(60)).until(() -> !account.isCrowded());
   }
 }

@@ -81,7 +81,7 @@ public record ReplicationSettings(
    */
   public static ReplicationSettings forHeap(long heapBytes) {
     return DEFAULT.with(
-        HeapShare.WRITE_REQUESTS.of(heapBytes),
+        HeapShare.UPLOADS.of(heapBytes),
         DEFAULT.evidenceNanos,
         Math.min(HeapShare.INTAKE.of(heapBytes) / 4, DEFAULT.intakeBytes),
         Math.min(HeapShare.HISTORY.of(heapBytes), DEFAULT.historyBytes));
@@ -89,7 +89,7 @@ public record ReplicationSettings(
 
   /** What a coordinator holds of documents that it reads by id. */
   public long readBytes() {
-    return Math.min(coordinatorBytes, HeapShare.READ_REQUESTS.bytes());
+    return Math.min(coordinatorBytes, HeapShare.READS.bytes());
   }
 
   /** A call that holds more than this is large, and goes through a window. */

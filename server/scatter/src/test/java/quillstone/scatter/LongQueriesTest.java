@@ -59,7 +59,7 @@ class LongQueriesTest {
   void aDataNodeTakesNoMoreLongQueriesThanItsRoomHoldsAndGetsItAllBack() {
     var cluster = new SearchCluster(1, NODES, 1);
     var search = Search.top(new Query.Ids(Collections.nCopies(IDS, "d")), 10, Fetch.only("title"));
-    long most = NODES * (HeapShare.READ_REQUESTS.bytes() / (IDS * ID_BYTES) + 1);
+    long most = NODES * (HeapShare.LONG_TASKS.bytes() / (IDS * ID_BYTES) + 1);
     cluster.searchers.values().forEach(each -> each.setLatency(Delay.fixed(2_000 * MILLIS)));
 
     var answers =

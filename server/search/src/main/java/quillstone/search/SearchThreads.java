@@ -2,6 +2,7 @@ package quillstone.search;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.HeapShare;
 import quillstone.search.facet.BucketTables;
 import quillstone.search.remember.RankingMemory;
@@ -22,7 +23,7 @@ public final class SearchThreads implements AutoCloseable {
    * @param costlyCores how many of the threads costly searches may keep busy while others wait
    */
   public SearchThreads(int threads, double costlyCores, MeterRegistry meters) {
-    this(threads, costlyCores, Runtime.getRuntime().maxMemory(), meters);
+    this(threads, costlyCores, HeapAccount.processBytes(), meters);
   }
 
   /** The same, with caches as for a heap of this size. */

@@ -63,7 +63,10 @@ public record StoreSettings(
     }
   }
 
-  /** Puts are refused once the stores' {@link SegmentStore#restingBytes} come to so much. */
+  /**
+   * Puts are refused once the stores' {@link SegmentStore#restingBytes} come to so much. It is
+   * {@link HeapShare#SEGMENTS}, which is as large as the merges' rows.
+   */
   public long restingBytes() {
     return Math.max(MIN_RESTING_BYTES, mergeBytes);
   }
@@ -89,7 +92,7 @@ public record StoreSettings(
         Math.max(1, cores / 3),
         Math.clamp(cores / 10.0, 0.2, 1),
         HeapShare.WRITE_BUFFERS.of(heapBytes) * 2 / 3,
-        HeapShare.MERGES.of(heapBytes),
+        HeapShare.MERGES.of(heapBytes) + HeapShare.SMALL_MERGES.of(heapBytes),
         DEAD_TEXT_AGE);
   }
 }

@@ -15,8 +15,12 @@ public final class UpdateRoom {
 
   private static final int BYTES_PER_PERMIT = 1 << 10;
 
+  /** Nothing tells of room in the reserve. */
+  private static final long POLL_MILLIS = 10;
+
   private final int permits;
   private final Semaphore merging;
+  private final Allowance merged;
   private final Allowance answers;
 
   public UpdateRoom() {
@@ -26,12 +30,14 @@ public final class UpdateRoom {
   UpdateRoom(long bytes) {
     permits = Math.toIntExact(bytes / 2 / BYTES_PER_PERMIT);
     merging = new Semaphore(permits, /* fair= */ true);
-    answers = new Allowance(bytes / 2);
+    merged = Allowance.of(HeapShare.UPDATES, bytes / 2);
+    answers = Allowance.of(HeapShare.UPDATES, bytes / 2);
   }
 
   /** What one request holds. One that needs more than there is has all of it. Not thread-safe. */
   final class Lease {
     private int held;
+    private long mergedBytes;
     private long shownBytes;
 
     /** Takes room to merge documents that have been read, unless it would have to wait. */
@@ -41,15 +47,22 @@ public final class UpdateRoom {
         return false;
       }
       held += Math.max(0, more);
-      return true;
+      long moreBytes = bytes <= UNCOUNTED_BYTES ? 0 : Math.max(0, bytes - mergedBytes);
+      boolean fits = merged.tryBorrow(moreBytes, mergedBytes);
+      mergedBytes += fits ? moreBytes : 0;
+      return fits;
     }
 
     /** Waits its turn for that room, for at most so long. The caller must keep no document. */
     void await(long bytes, long timeoutNanos) {
       endMerging();
+      long endNanos = System.nanoTime() + timeoutNanos;
       try {
         if (merging.tryAcquire(permitsFor(bytes), timeoutNanos, TimeUnit.NANOSECONDS)) {
           held = permitsFor(bytes);
+          while (!tryHold(bytes) && System.nanoTime() - endNanos < 0) {
+            Thread.sleep(POLL_MILLIS);
+          }
         }
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
@@ -59,13 +72,16 @@ public final class UpdateRoom {
     void endMerging() {
       merging.release(held);
       held = 0;
+      merged.release(mergedBytes);
+      mergedBytes = 0;
     }
 
     /** Takes room for a source that the answer will show. */
     boolean tryShow(int bytes) {
       long total = shownBytes + bytes;
-      long exemptBytes = bytes == 0 || total <= UNCOUNTED_BYTES ? Long.MAX_VALUE : shownBytes;
-      if (total > Writes.DOCUMENT_BYTES || !answers.tryTake(bytes, exemptBytes)) {
+      if (bytes == 0 || total <= UNCOUNTED_BYTES) {
+        answers.take(bytes);
+      } else if (total > Writes.DOCUMENT_BYTES || !answers.tryTake(bytes, shownBytes)) {
         return false;
       }
       shownBytes = total;

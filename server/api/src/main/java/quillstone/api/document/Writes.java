@@ -14,13 +14,13 @@ import quillstone.http.Values;
 import quillstone.model.document.Action;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.schema.DocumentRoom;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {
   static final int DOCUMENT_BYTES =
-      (int)
-          Math.min(32 << 20, Runtime.getRuntime().maxMemory() / DocumentRoom.HEAP_PER_SOURCE_BYTE);
+      (int) Math.min(32 << 20, HeapAccount.processBytes() / DocumentRoom.HEAP_PER_SOURCE_BYTE);
 
   /** OpenSearch's value for an {@code if_seq_no} that is not set. */
   private static final long NO_SEQ_NO = -2;

@@ -20,6 +20,7 @@ import quillstone.api.query.SavedQuery;
 import quillstone.http.ApiException;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.schema.Alias;
 import quillstone.model.schema.LateFields;
 import quillstone.model.schema.Mapping;
@@ -112,7 +113,7 @@ public final class PutValidator {
       try {
         validator =
             validator.fitted(
-                put.body(), each -> each.validate(put.body(), Runtime.getRuntime().maxMemory()));
+                put.body(), each -> each.validate(put.body(), HeapAccount.processBytes()));
       } catch (ApiException _) {
         // The next check tells its sender.
       }
@@ -139,7 +140,7 @@ public final class PutValidator {
    */
   public Write checkRestored(Write put, boolean sameMapping) {
     Consumer<SourceParser> validation =
-        each -> each.validate(put.body(), Runtime.getRuntime().maxMemory());
+        each -> each.validate(put.body(), HeapAccount.processBytes());
 
     if (!sameMapping
         || put.fields() < 0

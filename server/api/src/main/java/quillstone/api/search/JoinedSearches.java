@@ -25,7 +25,7 @@ import quillstone.model.search.Task;
  */
 record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   /** For the hits' text that waits for other indices. It is of the heap, so a process has one. */
-  private static final Allowance ROOM = Allowance.of(HeapShare.RESPONSES);
+  private static final Allowance ROOM = Allowance.of(HeapShare.JOINED_FINDINGS);
 
   /** The request as one index's mapping reads it. */
   record Part(Index index, Search search) {}

@@ -25,6 +25,7 @@ import quillstone.http.ApiException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Condition;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Fetch;
@@ -58,7 +59,7 @@ final class PercolationRounds {
   private static final Result LEARNED = new Result(200, 0, _ -> {});
 
   /** As much as the searches of a data node with half of the heap may have. */
-  private static final SearchHeap HEAP = new SearchHeap(Runtime.getRuntime().maxMemory() / 2);
+  private static final SearchHeap HEAP = new SearchHeap(HeapAccount.processBytes() / 2);
 
   private final ParsingTurns turns;
   private final LikenessLookups lookups;

@@ -57,7 +57,7 @@ public final class SearchApi {
     this.lists = lists;
     // Large queries get as much room as reads by id have.
     this.searches =
-        new NamedSearches(indices, defaults, lists, Allowance.of(HeapShare.READ_REQUESTS));
+        new NamedSearches(indices, defaults, lists, Allowance.of(HeapShare.LARGE_QUERIES));
   }
 
   public List<Route> routes() {

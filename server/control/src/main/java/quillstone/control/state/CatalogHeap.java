@@ -1,6 +1,9 @@
 package quillstone.control.state;
 
+import java.lang.ref.WeakReference;
 import java.util.Collection;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.analysis.AnalyzerSpec;
 import quillstone.model.schema.Alias;
@@ -38,6 +41,24 @@ public final class CatalogHeap {
   /** It is 0 for a mapping that shrinks, which may be changed only after the others. */
   public static long growthOf(Mapping before, Mapping after) {
     return Math.max(0, bytesOf(after) - bytesOf(before));
+  }
+
+  /** What the latest catalog takes, which is added up only when it is another. Thread-safe. */
+  public static LongSupplier measure(Supplier<CollectionCatalog> catalogs) {
+    return new LongSupplier() {
+      private WeakReference<CollectionCatalog> measured = new WeakReference<>(null);
+      private long bytes;
+
+      @Override
+      public synchronized long getAsLong() {
+        CollectionCatalog latest = catalogs.get();
+        if (!measured.refersTo(latest)) {
+          measured = new WeakReference<>(latest);
+          bytes = bytesOf(latest) + KeeperHeap.bytesOf(latest);
+        }
+        return bytes;
+      }
+    };
   }
 
   private static @Nullable String objectionTo(

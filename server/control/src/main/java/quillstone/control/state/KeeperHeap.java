@@ -15,13 +15,18 @@ final class KeeperHeap {
 
   /** Null if nodes with so much heap can hold the catalog with its keepers. */
   static @Nullable String objectionTo(CollectionCatalog catalog, long heapBytes) {
-    long keepers =
-        catalog.entries().stream().filter(each -> each.isKeeper() && !each.isClosing()).count();
-    String objection =
-        CatalogHeap.objectionToGrowth(catalog, keepers * BYTES_PER_KEEPER, heapBytes);
+    String objection = CatalogHeap.objectionToGrowth(catalog, bytesOf(catalog), heapBytes);
     return objection == null
         ? null
         : "%s. That counts the %d hidden indices that keep the takedowns of deleted ones"
-            .formatted(objection, keepers);
+            .formatted(objection, countIn(catalog));
+  }
+
+  static long bytesOf(CollectionCatalog catalog) {
+    return countIn(catalog) * BYTES_PER_KEEPER;
+  }
+
+  private static long countIn(CollectionCatalog catalog) {
+    return catalog.entries().stream().filter(each -> each.isKeeper() && !each.isClosing()).count();
   }
 }

@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.dataNodes;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.control.placement.Layout;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.Role;
+import quillstone.model.runtime.HeapPlan;
 import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
-import quillstone.testkit.KnownBug;
 
 class CatalogHeapTest {
   private static final List<Member> NODES = dataNodes(3, 3);
@@ -69,12 +72,27 @@ class CatalogHeapTest {
   }
 
   @Test
-  @KnownBug("the-separate-bounds-on-a-heap-can-together-exceed-it")
   void theCatalogMayTakeOnlyWhatTheSharesLeave() {
     long heap = 4L << 30;
-    long left = heap - Arrays.stream(HeapShare.values()).mapToLong(share -> share.of(heap)).sum();
+    var plan = new HeapPlan(heap, EnumSet.allOf(Role.class));
+    long others =
+        Arrays.stream(HeapShare.values())
+            .filter(share -> share != HeapShare.MAPPINGS)
+            .mapToLong(plan::ownOf)
+            .sum();
+    long left = heap - heap / 16 - others - plan.reserveBytes();
 
     assertThat(CatalogHeap.objectionToGrowth(ledger.catalog(), left, heap)).isNotNull();
+  }
+
+  @Test
+  void theMeasureFollowsTheCatalog() {
+    LongSupplier measure = CatalogHeap.measure(() -> ledger.catalog());
+    long ofOne = measure.getAsLong();
+    var _ = create("second", 0);
+
+    assertThat(ofOne).isGreaterThan(1000 * 512);
+    assertThat(measure.getAsLong()).isEqualTo(2 * ofOne);
   }
 
   private ShardOutcome create(String name, long heapBytes) {

@@ -3,6 +3,7 @@ package quillstone.index.format;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.HeapShare;
 
 /**
  * Bounds the {@link WrittenField}s that all segments keep in the heap, since a node may have
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenFields {
   private static final int BYTES_PER_FIELD = 2048;
-  private static final long MOST = Runtime.getRuntime().maxMemory() / 64 / BYTES_PER_FIELD;
+  private static final long MOST = HeapShare.OPEN_FIELDS.bytes() / BYTES_PER_FIELD;
 
   private record Slot(WeakReference<@Nullable WrittenField[]> fields, int number) {}
 

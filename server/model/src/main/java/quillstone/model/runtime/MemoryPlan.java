@@ -44,9 +44,7 @@ public record MemoryPlan(long limitBytes, long heapBytes, boolean mayOvercommit)
   private static MemoryPlan within(long total) {
     int nodes = Math.max(1, Integer.getInteger("quillstone.nodesOnMachine", 1));
     return new MemoryPlan(
-        total / nodes,
-        Runtime.getRuntime().maxMemory(),
-        nodes > 1 && total >= MACHINE_BYTES.orElse(0));
+        total / nodes, HeapAccount.processBytes(), nodes > 1 && total >= MACHINE_BYTES.orElse(0));
   }
 
   /** The container's limit, or else the machine's memory. */

@@ -20,6 +20,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import quillstone.analysis.InvalidValueException;
 import quillstone.analysis.Rescans;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.schema.Mapping.Field;
 
 /**
@@ -84,7 +85,7 @@ public final class SourceParser {
 
   /** Throws {@link InvalidValueException} unless a new write may have the source. */
   public void validate(byte[] source) {
-    long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), DocumentRoom.AMPLE_HEAP_BYTES);
+    long heapBytes = Math.min(HeapAccount.processBytes(), DocumentRoom.AMPLE_HEAP_BYTES);
     Rescans.runCharged(source.length, () -> validate(source, heapBytes));
   }
 

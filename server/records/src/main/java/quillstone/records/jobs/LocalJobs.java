@@ -42,14 +42,10 @@ public final class LocalJobs {
   /** The field of a description that tells whose job it is. Clients are not shown it. */
   static final String OWNER = "owner";
 
-  /**
-   * Pages are writes on their way, so the rooms are parts of the writes' share: under a third of it
-   * in all.
-   */
-  private static final long SOURCES_BYTES = HeapShare.WRITE_REQUESTS.bytes() / 8;
+  private static final long SOURCES_BYTES = HeapShare.PAGES.bytes() / 13 * 5;
 
   /** For each kind of job, and for previews. */
-  private static final long IDS_BYTES = HeapShare.WRITE_REQUESTS.bytes() / 25;
+  private static final long IDS_BYTES = HeapShare.PAGES.bytes() / 8;
 
   private static final Pattern MAPPED_FIELD =
       Pattern.compile("(?:failed to parse )?(field \\[[^]]*])");

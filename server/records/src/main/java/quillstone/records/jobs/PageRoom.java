@@ -5,6 +5,8 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 
 /**
  * The memory that the pages of a node's jobs may hold. A page's size is known only once it has been
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * and counts against a job's patience, or each job in the queue would add its own to the others'.
  */
 final class PageRoom {
-  private final long limitBytes;
+  private final Allowance heap;
   private final Semaphore turn = new Semaphore(1, /* fair= */ true);
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition freed = lock.newCondition();
@@ -25,14 +27,13 @@ final class PageRoom {
 
   private final LongSupplier clock;
   private volatile long progressNanos;
-  private long heldBytes;
 
   PageRoom(long limitBytes) {
     this(limitBytes, System::nanoTime);
   }
 
   PageRoom(long limitBytes, LongSupplier clock) {
-    this.limitBytes = limitBytes;
+    heap = Allowance.of(HeapShare.PAGES, limitBytes);
     this.clock = clock;
     progressNanos = clock.getAsLong();
   }
@@ -46,7 +47,7 @@ final class PageRoom {
     turn.acquireUninterruptibly();
     lock.lock();
     try {
-      while (heldBytes >= limitBytes) {
+      while (heap.heldBytes() >= Math.max(1, heap.roomBytes())) {
         freed.awaitUninterruptibly();
       }
     } finally {
@@ -92,7 +93,7 @@ final class PageRoom {
     void hold(long pageBytes) {
       lock.lock();
       try {
-        heldBytes += pageBytes - bytes;
+        heap.take(pageBytes - bytes);
         freed.signal();
       } finally {
         lock.unlock();

@@ -24,7 +24,7 @@ import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Beat;
-import quillstone.model.runtime.HeapAccount;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.schema.CollectionEntry;
@@ -66,7 +66,7 @@ public final class Coordinator {
       allowances.put(
           intent,
           intent == Intent.READ
-              ? new Allowance(settings.readBytes(), HeapAccount.OF_PROCESS)
+              ? Allowance.of(HeapShare.READS, settings.readBytes())
               : new Allowance(settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();

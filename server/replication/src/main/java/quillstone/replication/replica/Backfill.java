@@ -18,6 +18,8 @@ import quillstone.replication.storage.Watermark;
 final class Backfill {
   static final int KEYS_PER_FETCH = 512;
 
+  private static final int MOST_DOUBLINGS = 4;
+
   private final PullSteps talk;
   private final ReplicaContext local;
   private final ShardSet shards;
@@ -29,6 +31,7 @@ final class Backfill {
   private final ArrayDeque<Head> missing = new ArrayDeque<>();
   private long ticket;
   private long waits;
+  private int drops;
 
   private Backfill(PullSteps talk, ShardSet shards, @Nullable PullRoom room, Runnable onDone) {
     this.talk = talk;
@@ -108,6 +111,10 @@ final class Backfill {
       awaitRoom(room, fetched.size(), putBytes);
       return;
     }
+    if (putBytes > 0 && !local.intake.hasRoomForCopies()) {
+      fetchAgainLater();
+      return;
+    }
     long bytes = 0;
     for (Change change : fetched) {
       if (missing.removeFirst().version().isAbove(change.version())) {
@@ -118,8 +125,18 @@ final class Backfill {
     }
     local.fetched.increment(changes.size());
     long fetchedBytes = bytes;
+    local.intake.noteScreening(putBytes);
     local.renumbering.screen(
-        shards, changes, kept -> talk.ifOpen(() -> log(kept, fetchedBytes)), talk::fail);
+        shards,
+        changes,
+        kept -> {
+          local.intake.noteScreening(-putBytes);
+          talk.ifOpen(() -> log(kept, fetchedBytes));
+        },
+        () -> {
+          local.intake.noteScreening(-putBytes);
+          talk.fail();
+        });
   }
 
   /** It keeps neither the changes nor its turn meanwhile, and then fetches them again. */
@@ -135,6 +152,13 @@ final class Backfill {
             awaitRoom(lacking, count, putBytes);
           }
         });
+  }
+
+  /** Each peer has turns of its own, so many may answer at once with more than the heap holds. */
+  private void fetchAgainLater() {
+    talk.endTurn();
+    long nanos = local.settings.followNanos() << Math.min(drops++, MOST_DOUBLINGS);
+    talk.awaitTicket(local.intake.ticketOfAllTaken(), () -> talk.pause(nanos, this::fetch));
   }
 
   private void log(List<Change> changes, long bytes) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import quillstone.model.document.Key;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Request.Intent;
@@ -28,6 +30,7 @@ final class Lookups {
   private final Loop loop;
   private final long limitBytes;
   private final Map<Intent, Long> held = new ConcurrentHashMap<>();
+  private final Allowance heap = Allowance.of(HeapShare.LOOKUPS);
   private long movedNanos;
 
   Lookups(Loop loop, long limitBytes) {
@@ -54,16 +57,18 @@ final class Lookups {
       return false;
     }
     held.merge(share.intent, share.bytes, Long::sum);
+    heap.take(share.bytes);
     return true;
   }
 
   void release(Share share) {
     held.merge(share.intent, -share.bytes, Long::sum);
+    heap.release(share.bytes);
     movedNanos = loop.nanos();
   }
 
   long heldBytes() {
-    return held.values().stream().mapToLong(bytes -> bytes).sum();
+    return heap.heldBytes();
   }
 
   /** Whether a look-up has ended lately, so that waiting will help. */

@@ -297,11 +297,10 @@ final class Responder {
      * Writes are turned away at their version round if at all, while a refusal is still certain.
      */
     private boolean isBusy(Intent intent) {
-      long limitBytes = local.settings.intakeBytes();
       return switch (intent) {
         case READ -> false;
-        case REMOVE -> local.intake.removalBytes() > limitBytes;
-        case PUT -> local.intake.heldBytes() > limitBytes || local.trimmer.isFarBehind();
+        case REMOVE -> local.intake.removalBytes() > local.settings.intakeBytes();
+        case PUT -> !local.intake.hasRoomForPuts() || local.trimmer.isFarBehind();
       };
     }
 

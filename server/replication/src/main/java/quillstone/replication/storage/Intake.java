@@ -12,6 +12,8 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.BatchTimer;
 import quillstone.replication.ReplicationSettings;
@@ -40,6 +42,9 @@ public final class Intake {
 
   /** About what a change takes in memory, apart from its id, routing and body. */
   private static final long CHANGE_OVERHEAD_BYTES = 200;
+
+  /** Puts that have begun may take twice the room of new ones, and removals as much again. */
+  private static final int ROOMS = 4;
 
   /** A frame from its first change until it is searchable. */
   private static final class Draft {
@@ -74,6 +79,7 @@ public final class Intake {
   private final BatchTimer beat;
   private final long boot;
   private final long frameBytes;
+  private final Allowance heap;
   private final ArrayDeque<Draft> unwritten = new ArrayDeque<>();
   private final ArrayDeque<Draft> unfinished = new ArrayDeque<>();
   private Runnable onChanges = () -> {};
@@ -86,8 +92,8 @@ public final class Intake {
   private long lastTicket;
   private long durableTicket;
   private long confirmedTicket;
-  private long heldBytes;
   private long removalBytes;
+  private long screenedBytes;
   private long writeBeganNanos;
   private long movedNanos;
 
@@ -112,6 +118,7 @@ public final class Intake {
     this.decided = new DecidedVersions(boot);
     this.promises = new Promises(loop, settings.recentChanges() / 8);
     this.frameBytes = settings.batchBytes();
+    this.heap = Allowance.of(HeapShare.INTAKE, ROOMS * settings.intakeBytes());
   }
 
   /** Names the one listener, which runs whenever changes have become searchable. */
@@ -150,7 +157,22 @@ public final class Intake {
 
   /** The memory that unfinished changes take. */
   public long heldBytes() {
-    return heldBytes;
+    return heap.heldBytes();
+  }
+
+  /** Whether new puts may begin. They have less room while the node's reserve is short. */
+  public boolean hasRoomForPuts() {
+    return heldBytes() <= Math.min(heap.limitBytes() / ROOMS, heap.roomBytes());
+  }
+
+  /** Whether it takes puts that were fetched from a peer. Clients' puts never fill that room. */
+  public boolean hasRoomForCopies() {
+    return heldBytes() + screenedBytes <= (heap.limitBytes() + heap.roomBytes()) / 2;
+  }
+
+  /** Counts fetched puts against that room while they are screened. A negative number ends that. */
+  public void noteScreening(long bytes) {
+    screenedBytes += bytes;
   }
 
   /** The part of that which {@link #takeRemovals} has brought. */
@@ -167,7 +189,7 @@ public final class Intake {
 
   /** Whether more is waiting than one frame holds. */
   public boolean hasBacklog() {
-    return heldBytes > frameBytes;
+    return heldBytes() > frameBytes;
   }
 
   /**
@@ -187,7 +209,7 @@ public final class Intake {
         recent.add(change.key(), change.version(), taken);
         added.add(change);
         draft.bytes += bytesOf(change);
-        heldBytes += bytesOf(change);
+        heap.take(bytesOf(change));
       }
       ticket = Math.max(ticket, taken);
     }
@@ -214,7 +236,7 @@ public final class Intake {
       }
       draft.bytes += bytesOf(change);
       draft.removalBytes += bytesOf(change);
-      heldBytes += bytesOf(change);
+      heap.take(bytesOf(change));
       removalBytes += bytesOf(change);
     }
     draft.removals.add(new Frame.Batch(shards, changes));
@@ -393,7 +415,7 @@ public final class Intake {
         first != null && first.applied != null;
         first = unfinished.peek()) {
       unfinished.removeFirst();
-      heldBytes -= first.bytes;
+      heap.release(first.bytes);
       removalBytes -= first.removalBytes;
       movedNanos = loop.nanos();
       end = first.applied.position();

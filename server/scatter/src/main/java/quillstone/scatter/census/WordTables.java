@@ -8,15 +8,13 @@ import java.util.function.Supplier;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.scatter.dispatch.Dispatcher;
 
 /** A coordinator's {@link WordTable} of each collection that is searched. Owned by its loop. */
 public final class WordTables {
-  /** The words of 2 billion standard documents, about 400 MB, then fit a heap of 8 GB. */
-  private static final int HEAP_SHARE = 20;
-
   private final Map<ShardSet, WordTable> tables = new HashMap<>();
   private final Supplier<ShardMap> maps;
   private final Function<ShardSet, WordTable> newTable;
@@ -30,7 +28,8 @@ public final class WordTables {
       EvidenceSource evidence,
       long leastDocuments,
       MeterRegistry meters) {
-    var room = new TableRoom(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
+    // The words of 2 billion standard documents, about 400 MB, then fit a heap of 8 GB.
+    var room = new TableRoom(HeapShare.WORD_TABLES.bytes() / 4 * 3);
     this.maps = maps;
     newTable =
         collection ->

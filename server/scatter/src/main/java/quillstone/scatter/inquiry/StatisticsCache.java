@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.scatter.census.WordTable;
@@ -44,9 +45,9 @@ final class StatisticsCache {
 
   private static final double RETRY_SHARE = 0.15;
 
-  /** A term takes about 200 bytes, so a full cache has 50 MB, or an 80th of a heap under 4 GB. */
+  /** A term takes about 200 bytes, so a full cache has 50 MB if the heap has room for that. */
   private static final int MAX_TERMS =
-      (int) Math.min(250_000, Runtime.getRuntime().maxMemory() / 80 / 200);
+      (int) Math.min(250_000, HeapShare.TERM_STATISTICS.bytes() / 200);
 
   private static final int MAX_TERM_CHARS = 100;
 

@@ -17,7 +17,7 @@ public final class SearchAccount implements AutoCloseable {
   private long heldBytes;
   private long textBytes;
   private long sharedBytes;
-  private long reserveBytes;
+  private long modestBytes;
   private long workLeft = WORK_PER_POLL;
 
   public SearchAccount(SearchHeap heap, BooleanSupplier unwanted) {
@@ -27,16 +27,21 @@ public final class SearchAccount implements AutoCloseable {
 
   /** For a search that has the process to itself, and no deadline. */
   public static SearchAccount alone() {
-    return new SearchAccount(SearchHeap.ofProcess(), () -> false);
+    return new SearchAccount(SearchHeap.uncounted(), () -> false);
   }
 
   /** Takes so much heap, before it is allocated. */
   public void charge(long bytes) {
     heldBytes += bytes;
-    long lacking = heldBytes - sharedBytes - reserveBytes;
+    long lacking = heldBytes - sharedBytes - modestBytes;
     if (lacking > Finding.SMALL_BYTES) {
       take(lacking);
     }
+  }
+
+  /** What it has been charged, less what was refunded. */
+  public long heldBytes() {
+    return heldBytes;
   }
 
   /** What is given back stays with this search, for its next need. */
@@ -78,8 +83,8 @@ public final class SearchAccount implements AutoCloseable {
     }
     if (heap.shared.tryTake(bytes, sharedBytes)) {
       sharedBytes += bytes;
-    } else if (heldBytes <= SearchHeap.MODEST_BYTES && heap.reserve.tryTake(bytes, reserveBytes)) {
-      reserveBytes += bytes;
+    } else if (heldBytes <= SearchHeap.MODEST_BYTES && heap.modest.tryTake(bytes, modestBytes)) {
+      modestBytes += bytes;
     } else {
       throw new SearchStoppedException();
     }
@@ -87,9 +92,9 @@ public final class SearchAccount implements AutoCloseable {
 
   @Override
   public void close() {
-    if (sharedBytes + reserveBytes > 0) {
+    if (sharedBytes + modestBytes > 0) {
       heap.shared.release(sharedBytes);
-      heap.reserve.release(reserveBytes);
+      heap.modest.release(modestBytes);
     }
   }
 }

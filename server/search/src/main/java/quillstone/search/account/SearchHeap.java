@@ -9,10 +9,8 @@ import quillstone.model.runtime.HeapShare;
  * that was let in last. Thread-safe.
  */
 public final class SearchHeap {
-  /** A search of up to this much may use the reserve. */
+  /** A search of up to this much may use the room of modest ones. */
   static final long MODEST_BYTES = 4 << 20;
-
-  private static final int RESERVE_ONE_IN = 5;
 
   /** The largest source has a 40th of the heap, and its snippets take up to eight times that. */
   private static final int ONE_SEARCH_ONE_IN = 4;
@@ -23,18 +21,26 @@ public final class SearchHeap {
   final Allowance shared;
 
   /** One large search fills the shared part, and must not shut out the ordinary ones. */
-  final Allowance reserve;
+  final Allowance modest;
 
   final long mostForOneBytes;
 
   public SearchHeap(long heapBytes) {
-    long share = HeapShare.SEARCHES.of(heapBytes);
-    shared = new Allowance(share - share / RESERVE_ONE_IN, HeapAccount.OF_PROCESS);
-    reserve = new Allowance(share / RESERVE_ONE_IN);
+    this(heapBytes, Allowance.of(HeapShare.SEARCHES, HeapShare.SEARCHES.of(heapBytes)));
+  }
+
+  private SearchHeap(long heapBytes, Allowance shared) {
+    this.shared = shared;
+    modest = new Allowance(HeapShare.MODEST_SEARCHES.of(heapBytes));
     mostForOneBytes = Math.min(MAX_ONE_SEARCH_BYTES, heapBytes / ONE_SEARCH_ONE_IN);
   }
 
   public static SearchHeap ofProcess() {
-    return new SearchHeap(Runtime.getRuntime().maxMemory());
+    return new SearchHeap(HeapAccount.processBytes());
+  }
+
+  /** For one search whose caller has counted what it reads, and cannot be told to try again. */
+  static SearchHeap uncounted() {
+    return new SearchHeap(HeapAccount.processBytes(), new Allowance(HeapShare.SEARCHES.bytes()));
   }
 }

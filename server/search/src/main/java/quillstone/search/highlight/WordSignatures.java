@@ -2,6 +2,7 @@ package quillstone.search.highlight;
 
 import java.util.List;
 import quillstone.analysis.WordAnalyzer.Term;
+import quillstone.model.runtime.HeapShare;
 
 /**
  * Remembers, for the whole process, roughly which terms each word has. A <em>signature</em> has a
@@ -34,9 +35,12 @@ final class WordSignatures {
   /** Two slots, in one cache line. */
   private static final int SET_LONGS = 4;
 
-  /** At most a million words: 8 MiB of a heap of 1 GiB. */
+  /** At most a million words, in 16 MiB. */
   private static final long[] SLOTS =
-      new long[(int) Math.min(2 << 20, Long.highestOneBit(Runtime.getRuntime().maxMemory() / 768))];
+      new long
+          [(int)
+              Math.min(
+                  2 << 20, Long.highestOneBit(HeapShare.WORD_SIGNATURES.bytes() / Long.BYTES))];
 
   private WordSignatures() {}
 

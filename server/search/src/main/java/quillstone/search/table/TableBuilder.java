@@ -70,8 +70,7 @@ final class TableBuilder {
     sources.forEach(
         rows -> words += SegmentRows.countWords(mapping, rows.segment, 0, rows.segment.size()));
     var memory = new IntMemory(feed.pool(), YoungTable.bytesFor(mapping, words, capacity));
-    try {
-      var heap = new TableHeap();
+    try (var heap = new TableHeap()) {
       sources.forEach(rows -> rows.invert(mapping, feed.pool(), heap, poll));
       var lists = new KeyLists(memory, capacity, docs);
       TextKeys texts = addWords(memory, lists, growth);

@@ -240,9 +240,10 @@ public final class YoungTier implements IndexFollower {
       for (SegmentView view : young) {
         if (lacking > 0 && follower.countLacking(view) > 0) {
           try (var rows =
-              new SegmentRows(
-                  table.mapping, view.segment(), SegmentRows.noHandles(table.mapping))) {
-            rows.invert(table.mapping, feed.pool(), new TableHeap(), this::poll);
+                  new SegmentRows(
+                      table.mapping, view.segment(), SegmentRows.noHandles(table.mapping));
+              var heap = new TableHeap()) {
+            rows.invert(table.mapping, feed.pool(), heap, this::poll);
             follower.appendAll(view, rows, this::poll);
           }
         }

@@ -22,7 +22,7 @@ class SearchAccountTest {
           .isInstanceOf(TooMuchWorkException.class)
           .hasMessageContaining("128 MiB");
     }
-    assertThat(heap.shared.heldBytes() + heap.reserve.heldBytes()).isZero();
+    assertThat(heap.shared.heldBytes() + heap.modest.heldBytes()).isZero();
   }
 
   @Test
@@ -32,9 +32,9 @@ class SearchAccountTest {
       large.charge(100 * MIB);
       ordinary.charge(MIB);
 
-      assertThat(heap.reserve.heldBytes()).isEqualTo(MIB);
+      assertThat(heap.modest.heldBytes()).isEqualTo(MIB);
     }
-    assertThat(heap.shared.heldBytes() + heap.reserve.heldBytes()).isZero();
+    assertThat(heap.shared.heldBytes() + heap.modest.heldBytes()).isZero();
   }
 
   @Test

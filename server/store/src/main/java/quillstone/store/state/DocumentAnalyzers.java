@@ -3,6 +3,7 @@ package quillstone.store.state;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Mapping;
 
 /**
@@ -11,7 +12,7 @@ import quillstone.model.schema.Mapping;
  */
 final class DocumentAnalyzers {
   private static final int BYTES_PER_FIELD = 512;
-  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 128;
+  private static final long MAX_BYTES = HeapShare.DOCUMENT_ANALYZERS.bytes();
 
   /** Comparing two mappings would take longer than analyzing a document. */
   private record Stage(Mapping latest, int addedFields) {

@@ -131,6 +131,14 @@ public final class IndexState {
     }
   }
 
+  /**
+   * Freezes what is due here, and what the node's buffers have no room for. Call it now and then.
+   */
+  public void tidyBuffers() {
+    freezeIfDue();
+    budget.tidy();
+  }
+
   /** Freezes the open buffer if it is large enough. */
   public synchronized void freezeIfDue() {
     if (limits.isOverdue(open) || (frozen.size() < limits.maxFrozen() && limits.isDue(open))) {

@@ -3,6 +3,7 @@ package quillstone.store.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import quillstone.model.runtime.Allowance;
 
 /**
  * Accounts for write buffers that have been flushed, but that open snapshots keep in the heap. In a
@@ -23,10 +24,15 @@ final class LingeringBuffers {
 
   private record Ended(IndexState store, Epoch epoch, long nanos) {}
 
+  private final Allowance heap;
   private final List<Flushed> buffers = new ArrayList<>();
 
   /** Those that have ended and may still have readers, oldest first. */
   private final List<Ended> epochs = new ArrayList<>();
+
+  LingeringBuffers(Allowance heap) {
+    this.heap = heap;
+  }
 
   synchronized void noteEnded(IndexState store, Epoch epoch) {
     epochs.add(new Ended(store, epoch, System.nanoTime()));
@@ -39,7 +45,7 @@ final class LingeringBuffers {
 
   synchronized long heapBytes() {
     forgetUnread();
-    return buffers.stream().mapToLong(Flushed::heapBytes).sum();
+    return heap.heldBytes();
   }
 
   /** Asks the readers that have held buffers the longest to give up. */
@@ -54,5 +60,6 @@ final class LingeringBuffers {
   private void forgetUnread() {
     epochs.removeIf(ended -> !ended.epoch.hasReaders());
     buffers.removeIf(buffer -> epochs.stream().noneMatch(buffer::isShownIn));
+    heap.take(buffers.stream().mapToLong(Flushed::heapBytes).sum() - heap.heldBytes());
   }
 }

@@ -3,8 +3,8 @@ package quillstone.store.state;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import quillstone.index.segment.Deletions;
+import quillstone.model.runtime.Allowance;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
 
@@ -15,24 +15,21 @@ import quillstone.store.disk.SegmentFiles;
 public final class SegmentBuilder {
   private static final int MAX_DOCUMENTS = 1 << 17;
 
-  /** However many builders a node has, they hold no more than so many full ones. */
-  private static final int FULL_BUILDERS = 4;
-
   private final SegmentFiles folder;
   private final long maxHeapBytes;
   private final List<SegmentFile> files = new ArrayList<>();
-  private final AtomicLong sharedBytes;
+  private final Allowance sharedBytes;
   private VersionBuffer buffer;
   private long countedBytes;
 
   public SegmentBuilder(SegmentFiles folder, long maxHeapBytes) {
-    this(folder, maxHeapBytes, new AtomicLong());
+    this(folder, maxHeapBytes, new Allowance(Long.MAX_VALUE));
   }
 
   /**
    * @param sharedBytes what the node's builders hold together
    */
-  public SegmentBuilder(SegmentFiles folder, long maxHeapBytes, AtomicLong sharedBytes) {
+  public SegmentBuilder(SegmentFiles folder, long maxHeapBytes, Allowance sharedBytes) {
     this.folder = folder;
     this.maxHeapBytes = maxHeapBytes;
     this.sharedBytes = sharedBytes;
@@ -56,7 +53,7 @@ public final class SegmentBuilder {
     }
     count();
     if (buffer.heapBytes() >= maxHeapBytes
-        || sharedBytes.get() / FULL_BUILDERS >= maxHeapBytes
+        || sharedBytes.heldBytes() >= sharedBytes.roomBytes()
         || buffer.documentCount() >= MAX_DOCUMENTS) {
       flush();
     }
@@ -90,7 +87,7 @@ public final class SegmentBuilder {
   }
 
   private void count() {
-    sharedBytes.addAndGet(buffer.heapBytes() - countedBytes);
+    sharedBytes.take(buffer.heapBytes() - countedBytes);
     countedBytes = buffer.heapBytes();
   }
 }

@@ -45,7 +45,7 @@ public final class Flusher implements AutoCloseable {
         RETRY_PAUSE,
         () -> {
           // Searches may have begun, which lowers the size at which a buffer is due.
-          state.freezeIfDue();
+          state.tidyBuffers();
           flushUnclaimed();
         });
   }

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IORunnable;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.store.state.MaskedSource;
 
 /**
@@ -17,7 +20,11 @@ import quillstone.store.state.MaskedSource;
 final class RewriteHeap {
   private static final long POLL_MILLIS = 100;
 
+  /** Only searches with very long timeouts, or slow readers, keep the reserve for longer. */
+  private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final ArrayDeque<Thread> waiting = new ArrayDeque<>();
+  private final Allowance heap = Allowance.of(HeapShare.MERGES);
   private long lentBytes;
 
   static long bytesOf(List<MaskedSource> sources) {
@@ -38,13 +45,20 @@ final class RewriteHeap {
         .sum();
   }
 
-  /** Waits until so much is free, or all of it is, and holds that for the work. */
+  /**
+   * Waits until so much is free, or all of it is, and until the node's reserve has it too. It holds
+   * that for the work.
+   */
   void lend(long bytes, long ofBytes, BooleanSupplier unwanted, IORunnable work)
       throws IOException {
     take(bytes, ofBytes, unwanted);
+    long endNanos = System.nanoTime() + PATIENCE_NANOS;
     try {
+      heap.await(bytes, 0, () -> unwanted.getAsBoolean() || System.nanoTime() - endNanos > 0);
+      requireWanted(unwanted);
       work.run();
     } finally {
+      heap.release(bytes);
       giveBack(bytes);
     }
   }
@@ -58,9 +72,7 @@ final class RewriteHeap {
     waiting.add(self);
     try {
       while (!self.equals(waiting.peek()) || (lentBytes > 0 && lentBytes + bytes > ofBytes)) {
-        if (unwanted.getAsBoolean()) {
-          throw new AlreadyClosedException("the rewrite is not wanted any more");
-        }
+        requireWanted(unwanted);
         wait(POLL_MILLIS);
       }
       lentBytes += bytes;
@@ -69,6 +81,12 @@ final class RewriteHeap {
     } finally {
       waiting.remove(self);
       notifyAll();
+    }
+  }
+
+  private static void requireWanted(BooleanSupplier unwanted) {
+    if (unwanted.getAsBoolean()) {
+      throw new AlreadyClosedException("the rewrite is not wanted any more");
     }
   }
 
