@@ -96,6 +96,7 @@ class DroppedClausesTest {
           [held]   ; {'search_box':{'query':'smith -held:'}}
           [held]   ; {'search_box':{'query':'smith - held:true'}}
           [held]   ; {'search_box':{'query':'smith — held:true'}}
+          [*o*d*]  ; {'search_box':{'query':'smith -*o*d*:§ 1983'}}
           [AND]    ; {'search_box':{'query':'smith NOT AND sealed'}}
           [NOT]    ; {'search_box':{'query':'smith -(sealed NOT news OR order)'}}
           [body]   ; {'search_box':{'query':'smith -(will (-trust)^2)'}}
@@ -114,6 +115,16 @@ class DroppedClausesTest {
     RawClient.Reply saved = index.call("PUT /archive/_doc/alert", "{'search':" + query + "}");
     assertThat(saved.status()).isEqualTo(400);
     assertThat(saved.body()).contains(named);
+  }
+
+  @Test
+  void anotherIndexsTextOfThatNameDoesNotChangeHowAKeywordIsRead() throws IOException {
+    Mapping other =
+        MappingJson.parse(bytes("{'mappings':{'properties':{'folder':{'type':'text'}}}}"));
+    String query = "{'search_box':{'query':'-folder:§ 1983'}}";
+
+    assertThat(read(new QueryParser(MAPPING, 0).among(other), query))
+        .isEqualTo(read(new QueryParser(MAPPING, 0), query));
   }
 
   @ParameterizedTest

@@ -29,9 +29,20 @@ record BoxNames(Context context, Mapping searched) {
 
   /** Whether its values are cut into words. Otherwise each of their signs counts. */
   boolean holdsText(String name) {
-    Stream<Mapping.Field> fields =
-        name.contains("*") ? fitting(name).stream() : mappings().map(each -> each.field(name));
-    return fields.anyMatch(field -> field != null && field.type() == Mapping.Type.TEXT);
+    return fieldsOf(name).anyMatch(field -> field.type() == Mapping.Type.TEXT);
+  }
+
+  /** Whether a pattern fits a keyword as well, which would read a sign otherwise. */
+  boolean holdsTextAndKeywords(String name) {
+    return holdsText(name)
+        && fieldsOf(name).anyMatch(field -> field.type() == Mapping.Type.KEYWORD);
+  }
+
+  /** Another index's field of that name counts only where this one has none. */
+  private Stream<Mapping.Field> fieldsOf(String name) {
+    return name.contains("*")
+        ? fitting(name).stream()
+        : mappings().flatMap(each -> Stream.ofNullable(each.field(name))).limit(1);
   }
 
   boolean hasTitle() {

@@ -49,6 +49,9 @@ final class BoxParser {
   /** Whether that is looked for in a text, where a sign by itself is no value. */
   private boolean inText = true;
 
+  /** The pattern that governs it, if that fits both texts and keywords. */
+  private @Nullable String mixedPattern;
+
   /** Those of the group that is being read. */
   private BoxOperators operators;
 
@@ -132,6 +135,11 @@ final class BoxParser {
 
   private void takeWords(int count, Consumer<BoxTree> taker) {
     for (int i = 0; i < count; i++) {
+      if (mixedPattern != null) {
+        names.reportDoubt(
+            "has a sign in the value of [%s], which fits both texts and keywords: put the value in quotes"
+                .formatted(mixedPattern));
+      }
       taker.accept(word(next().text()));
     }
   }
@@ -153,11 +161,14 @@ final class BoxParser {
   private BoxTree inField(String name) {
     boolean wasInField = inField;
     boolean wasInText = inText;
+    String wasMixed = mixedPattern;
+    mixedPattern = names.holdsTextAndKeywords(name) ? name : null;
     inField = true;
     inText = names.holdsText(name);
     BoxTree value = operand();
     inField = wasInField;
     inText = wasInText;
+    mixedPattern = wasMixed;
     return new InField(name, value == null ? new BoxTree.Empty() : value);
   }
 
