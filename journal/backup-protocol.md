@@ -19,6 +19,6 @@ A folder's shards were written in place under a lock, and a bucket's under the n
 | An old part | Refused without `--resume` | Reading it again would leave the last backup's text in the folder. |
 | A field that was filled during the backup | The restore marks it late when a document does not fit | Recording it in the manifest mends no earlier backup, and must call every field late that a put added meanwhile. |
 
-Nothing here can tell that another machine's part is a night old, if the machines swap their shares and keep their folders. `--resume` prints when the earliest shard was read. Two commands at once are still unguarded on a store that ignores conditional puts.
+That left two gaps, which were closed later: [a part that is a night old](bugs/a-backup-in-parts-gathers-a-shard-of-an-earlier-backup.md), and [a store that ignores conditions](stores-that-ignore-conditions.md).
 
 One more listing in `--resume` shifted the faults of `BucketsTest`, whose seed then cut a listing's answer short. The library does not retry that, so `ObjectStore` now does.

@@ -35,11 +35,12 @@ class IncrementalBackupTest {
       assertThat(quillstone("backup", dir, full).output()).contains("not empty", "--resume");
       assertThat(quillstone("backup", dir, full, "--part=1/2").output())
           .contains("not empty", "--resume");
-      var written = Files.getLastModifiedTime(full.resolve("shard-00000.zst"));
-      Files.write(full.resolve("shard-00002.zst"), new byte[7]);
+      Path kept = copy(full, folder.resolve("kept"));
+      var written = Files.getLastModifiedTime(bundlesIn(full, 0));
+      Files.write(bundlesIn(full, 2), new byte[7]);
       assertThat(quillstone("backup", dir, full, "--resume").expectSuccess())
           .contains("5,000 documents");
-      assertThat(Files.getLastModifiedTime(full.resolve("shard-00000.zst"))).isEqualTo(written);
+      assertThat(Files.getLastModifiedTime(bundlesIn(full, 0))).isEqualTo(written);
 
       assertThat(cluster.http("n1").put("d1", "amended").status()).isEqualTo(200);
       assertThat(
@@ -51,6 +52,11 @@ class IncrementalBackupTest {
       quillstone("takedown", dir, "d2").expectSuccess();
       assertThat(quillstone("backup", dir, next, "--base", full).expectSuccess())
           .contains("5,000 documents, 0 deletions and 1 takedowns", "\n3 copied");
+
+      // The machine has kept its working folder, and now has the other share.
+      quillstone("backup", dir, kept, "--part=2/2").expectSuccess();
+      assertThat(quillstone("backup", dir, kept, "--resume").expectSuccess())
+          .contains("2 of these shards were read", "1 takedowns");
     }
     assertThat(quillstone("verify-backup", next).expectSuccess()).contains("It is sound");
 
@@ -79,5 +85,21 @@ class IncrementalBackupTest {
     Path mapping = folder.resolve("mapping.json");
     assertThat(quillstone("verify-backup", next, "--save-mapping", mapping).exitCode()).isOne();
     assertThat(mapping).content().contains("body");
+  }
+
+  private static Path bundlesIn(Path backup, int shard) throws IOException {
+    try (var files = Files.newDirectoryStream(backup, "shard-0000" + shard + "*.zst")) {
+      return files.iterator().next();
+    }
+  }
+
+  private static Path copy(Path from, Path to) throws IOException {
+    Files.createDirectory(to);
+    try (var files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Files.copy(file, to.resolve(file.getFileName()));
+      }
+    }
+    return to;
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -86,14 +87,16 @@ public final class BackupCommand implements Callable<Integer> {
       if (base != null) {
         requireFit(base, export);
       }
-      Manifest sealed = resume ? folder.unfinishedSeal() : null;
+      List<String> names = resume ? folder.store().prepare() : List.of();
+      boolean ofParts = BackupFolder.hasParts(names);
+      Manifest sealed = folder.unfinishedSeal(names);
       if (sealed != null && export.indexUuid().equals(sealed.index())) {
         folder.writeMapping(sealed);
-        finish(folder, export, sealed);
+        finish(folder, export, sealed, ofParts);
         LeftOutCopies.requireNone(sealed.origin(), WRITTEN_BUT, LeftOutCopies.EXPORT_AGAIN);
         return 0;
       }
-      folder.create(resume || part != null);
+      List<String> present = folder.create(resume || part != null);
       Manifest.Base link =
           base == null
               ? null
@@ -113,7 +116,7 @@ public final class BackupCommand implements Callable<Integer> {
           ParallelWork.localParallel(),
           shard -> {
             if (share.has(shard)) {
-              notes[shard] = folder.soundNote(shard);
+              notes[shard] = folder.soundNote(shard, present);
               if (notes[shard] != null && !notes[shard].subject().equals(subject)) {
                 throw new IOException(
                     path
@@ -126,6 +129,10 @@ public final class BackupCommand implements Callable<Integer> {
               }
             }
           });
+      long gathered = Objects.requireNonNullElse(export.gathered(), 0L);
+      var author =
+          new BackupFolder.Author(subject, export.origin(), part == null ? null : gathered);
+      dropOutdated(notes, gathered);
       var turns = new ReadingTurns(parallel == null ? readersFor(session, share) : parallel);
       ParallelWork.forEach(
           shards,
@@ -141,15 +148,14 @@ public final class BackupCommand implements Callable<Integer> {
                     folder.write(
                         shard,
                         base,
-                        subject,
-                        export.origin(),
+                        author,
                         (id, known) -> read(export, new Key(shard, id), known, tally, turn));
               }
             }
           });
       Origin origin = worstOf(export.origin(), notes);
       if (part == null) {
-        origin = seal(folder, export.renewed(), notes, link);
+        origin = seal(folder, export.renewed(), notes, link, ofParts);
       } else {
         System.out.println(
             "This part is written. Once all are in the folder, complete the backup with --resume in place of --part.");
@@ -167,6 +173,24 @@ public final class BackupCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     return Math.clamp(
         session.dataNodes() / NODES_PER_READER / share.of(), 1, ParallelWork.MAX_PARALLEL);
+  }
+
+  /** A machine's working folder never learns that the backup which it was for is complete. */
+  private static void dropOutdated(BackupFolder.@Nullable Note[] notes, long gathered) {
+    int dropped = 0;
+    for (int shard = 0; shard < notes.length; shard++) {
+      BackupFolder.Note note = notes[shard];
+      if (note != null && note.precedes(gathered)) {
+        notes[shard] = null;
+        dropped++;
+      }
+    }
+    if (dropped > 0) {
+      System.out.printf(
+          Locale.ROOT,
+          "Another backup in parts has been completed since %,d of these shards were read, so they are read again.%n",
+          dropped);
+    }
   }
 
   /** A shard that lacked a copy's writes is read again, once no copy is left out. */
@@ -207,7 +231,11 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private Origin seal(
-      BackupFolder folder, Export export, BackupFolder.Note[] written, Manifest.@Nullable Base base)
+      BackupFolder folder,
+      Export export,
+      BackupFolder.Note[] written,
+      Manifest.@Nullable Base base,
+      boolean ofParts)
       throws IOException, InterruptedException {
     Session session = export.session();
     Origin origin = worstOf(export.origin(), written);
@@ -230,11 +258,11 @@ public final class BackupCommand implements Callable<Integer> {
             export.indexUuid(),
             base);
     folder.seal(manifest);
-    finish(folder, export, manifest);
+    finish(folder, export, manifest, ofParts);
     return origin;
   }
 
-  private void finish(BackupFolder folder, Export export, Manifest manifest) {
+  private void finish(BackupFolder folder, Export export, Manifest manifest, boolean ofParts) {
     System.out.println(describe(path, manifest));
     if (resume) {
       System.out.println("Its earliest shard was read at " + manifest.began() + ".");
@@ -245,26 +273,31 @@ public final class BackupCommand implements Callable<Integer> {
       System.out.println("It is whole, but what else was written there stays: " + e.getMessage());
     }
     Origin origin = manifest.origin();
-    if (origin != null && Boolean.TRUE.equals(origin.lagging()) && origin.rivals().isEmpty()) {
+    boolean lags =
+        origin != null && Boolean.TRUE.equals(origin.lagging()) && origin.rivals().isEmpty();
+    if (lags) {
       System.out.println(
           "This index has been swapped out, or is a copy that is yet to be swapped in. Its backup may lack the writes of the index in service, so health does not count it.");
-    } else if (LeftOutCopies.of(origin).isEmpty()) {
-      announce(export, manifest);
+    }
+    if (!lags && LeftOutCopies.of(origin).isEmpty()) {
+      long began = Instant.parse(manifest.began()).toEpochMilli();
+      announce(export, "done?began=" + began + "&", "its health shows an earlier backup");
+    }
+    if (ofParts && export.gathered() != null) {
+      announce(
+          export,
+          "gathered?",
+          "it cannot tell these parts from those of the next backup: remove their working folders");
     }
   }
 
   /** A backup needs no controller, so this is tried once. */
-  private static void announce(Export export, Manifest manifest) {
-    String target =
-        "%s/_backup/done?%s&began=%d"
-            .formatted(
-                export.session().path(),
-                export.sameIndex(),
-                Instant.parse(manifest.began()).toEpochMilli());
+  private static void announce(Export export, String call, String otherwise) {
+    String target = export.session().path() + "/_backup/" + call + export.sameIndex();
     if (!export
         .session()
         .tryOnce(Request.write("POST", target, new byte[0]).withTimeout(ANNOUNCING))) {
-      System.out.println("The cluster did not record it, so its health shows an earlier backup.");
+      System.out.println("The cluster did not record it, so " + otherwise + ".");
     }
   }
 

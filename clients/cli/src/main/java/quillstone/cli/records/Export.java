@@ -27,6 +27,8 @@ import quillstone.records.signing.ListChain;
  * @param settings the cluster's. Null for a list, or if a coordinator of an earlier release
  *     answered
  * @param mapping the index's, with every field that was acknowledged. Null in the same cases
+ * @param gathered how many backups of the index have been completed from parts. Null for a list,
+ *     and until an upgrade from 0.6 has ended
  */
 record Export(
     Session session,
@@ -34,7 +36,8 @@ record Export(
     String indexUuid,
     boolean incomplete,
     @Nullable Map<String, String> settings,
-    @Nullable JsonNode mapping) {
+    @Nullable JsonNode mapping,
+    @Nullable Long gathered) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** Says that a list was given up, and that another try would begin afresh. */
@@ -59,7 +62,8 @@ record Export(
         indexUuid,
         incomplete,
         origin.has("settings") ? Session.settingsIn(origin.get("settings")) : null,
-        origin.get("mapping"));
+        origin.get("mapping"),
+        origin.has("gathered") ? (Long) origin.get("gathered").asLong() : null);
   }
 
   /** That of a backup as it is now, with the fields and relatives that have come since. */

@@ -67,6 +67,7 @@ public final class CommandVersions {
       case CollectionCommand.OnOffsite on ->
           on.command() instanceof OffsiteCommand.Supplied
                   || on.command() instanceof OffsiteCommand.Locate
+                  || on.command() instanceof OffsiteCommand.NoteGathered
               ? FeatureVersion.COVERAGE
               : FeatureVersion.OFFSITE;
       case CollectionCommand.Route _ -> FeatureVersion.ROUTED_ORDER;

@@ -55,4 +55,8 @@ public sealed interface OffsiteCommand {
   /** Tells every standby's record on which folder a controller runs. */
   @Tag(9)
   record Locate(NodeId node, ControllerFolders.Folder folder) implements OffsiteCommand {}
+
+  /** Says that a backup of the index has been completed from parts. Twice does no harm. */
+  @Tag(10)
+  record NoteGathered(int index) implements OffsiteCommand {}
 }

@@ -18,6 +18,7 @@ import quillstone.control.state.OffsiteCommand.Fence;
 import quillstone.control.state.OffsiteCommand.Hold;
 import quillstone.control.state.OffsiteCommand.Locate;
 import quillstone.control.state.OffsiteCommand.NoteBackup;
+import quillstone.control.state.OffsiteCommand.NoteGathered;
 import quillstone.control.state.OffsiteCommand.Release;
 import quillstone.control.state.OffsiteCommand.SetStandby;
 import quillstone.control.state.OffsiteCommand.Supplied;
@@ -46,6 +47,7 @@ final class OffsiteDraft {
   private final List<Standby> standbys;
   private final List<HeldStandby> held;
   private final TreeMap<Integer, Long> backups;
+  private final TreeMap<Integer, Long> gathered;
 
   /** Whether a settlement gives the standbys their takedowns, as it does during an upgrade. */
   private final boolean settlesOffsite;
@@ -56,6 +58,7 @@ final class OffsiteDraft {
     standbys = new ArrayList<>(before.offsite().standbys());
     held = new ArrayList<>(before.offsite().held());
     backups = new TreeMap<>(before.offsite().backups());
+    gathered = new TreeMap<>(before.offsite().gathered());
   }
 
   /** Why the command must be rejected, or null if it may be applied. */
@@ -65,6 +68,7 @@ final class OffsiteDraft {
       case SetStandby set -> objectionTo(set, ledger);
       case Hold hold -> catalog.isListed(hold.index()) ? null : GONE;
       case NoteBackup note -> catalog.isListed(note.index()) ? null : GONE;
+      case NoteGathered(int index) -> catalog.isListed(index) ? null : GONE;
       case Cover cover -> objectionToUseOf(catalog.offsite().heldIn(cover.index()));
       case Fence(int index) ->
           catalog.offsite().heldIn(index) == null ? objectionToUseOf(null) : null;
@@ -148,6 +152,10 @@ final class OffsiteDraft {
         backups.merge(entry(index).lineage(), beganMillis, Math::max);
         yield entry(index).shards();
       }
+      case NoteGathered(int index) -> {
+        gathered.merge(index, 1L, Long::sum);
+        yield entry(index).shards();
+      }
     };
   }
 
@@ -228,6 +236,8 @@ final class OffsiteDraft {
     List<Integer> lineages = entries.values().stream().map(CollectionEntry::lineage).toList();
     var kept = new TreeMap<>(backups);
     kept.keySet().retainAll(Set.copyOf(lineages));
+    var counts = new TreeMap<>(gathered);
+    counts.keySet().retainAll(entries.keySet());
     return new Offsite(
         List.copyOf(standbys),
         held.stream()
@@ -236,7 +246,8 @@ final class OffsiteDraft {
                     entries.containsKey(each.index())
                         && requireNonNull(entries.get(each.index())).isListed())
             .toList(),
-        Collections.unmodifiableMap(kept));
+        Collections.unmodifiableMap(kept),
+        Collections.unmodifiableMap(counts));
   }
 
   private @Nullable Standby remove(String link) {

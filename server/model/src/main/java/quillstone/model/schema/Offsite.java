@@ -4,14 +4,20 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 
 /**
  * What would outlive the loss of this cluster, and what it keeps against the loss of others.
  *
  * @param backups by lineage, when its latest whole backup began, in milliseconds
+ * @param gathered by index, how many of its backups have been completed from parts
  */
-public record Offsite(List<Standby> standbys, List<HeldStandby> held, Map<Integer, Long> backups) {
-  public static final Offsite NONE = new Offsite(List.of(), List.of(), Map.of());
+public record Offsite(
+    List<Standby> standbys,
+    List<HeldStandby> held,
+    Map<Integer, Long> backups,
+    @Added(1) Map<Integer, Long> gathered) {
+  public static final Offsite NONE = new Offsite(List.of(), List.of(), Map.of(), Map.of());
 
   /** Of all links together, since every node is sent them with the collections. */
   public static final int MAX_LINK_CHARS = 2 << 20;
@@ -38,7 +44,8 @@ public record Offsite(List<Standby> standbys, List<HeldStandby> held, Map<Intege
                         : each)
             .toList(),
         held,
-        backups);
+        backups,
+        gathered);
   }
 
   public @Nullable HeldStandby heldIn(int index) {

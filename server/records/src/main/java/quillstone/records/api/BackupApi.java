@@ -64,16 +64,32 @@ public record BackupApi(
                 "/{index}/_backup/done",
                 Access.ADMIN,
                 request -> with(request, paging -> note(request, paging)))
-            .taking("began " + SameIndex.PARAMETERS));
+            .taking("began " + SameIndex.PARAMETERS),
+        Route.of(
+                "POST",
+                "/{index}/_backup/gathered",
+                Access.ADMIN,
+                request ->
+                    with(
+                        request,
+                        paging ->
+                            give(
+                                request,
+                                paging,
+                                new OffsiteCommand.NoteGathered(paging.collection().id()))))
+            .taking(SameIndex.PARAMETERS));
   }
 
   /** Only health and metrics rest on this. A clock that is ahead must not hide a later gap. */
   private CompletableFuture<Response> note(Request request, Paging paging) {
     var url = request.parameters();
-    SameIndex.require(url, paging.collection(), controllers.state());
     var _ = url.required("began");
     long began = Math.min(url.number("began", 0, 0, Long.MAX_VALUE), System.currentTimeMillis());
-    var note = new OffsiteCommand.NoteBackup(paging.collection().id(), began);
+    return give(request, paging, new OffsiteCommand.NoteBackup(paging.collection().id(), began));
+  }
+
+  private CompletableFuture<Response> give(Request request, Paging paging, OffsiteCommand note) {
+    SameIndex.require(request.parameters(), paging.collection(), controllers.state());
     return admin
         .give(new CollectionCommand.OnOffsite(note), request.sender())
         .thenApply(_ -> Response.acknowledged())

@@ -23,6 +23,7 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.model.cluster.ClusterIds;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Key;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
@@ -118,6 +119,9 @@ record Paging(CollectionEntry collection, Listings listings, Controllers control
       // As this node last heard them, if the controllers have no majority.
       origin.set("settings", JSON.valueToTree(state.settings()));
       origin.set("mapping", IndexJson.mappingOf(now));
+      if (state.featureVersion() >= FeatureVersion.COVERAGE) {
+        origin.put("gathered", state.catalog().offsite().gathered().getOrDefault(now.id(), 0L));
+      }
     }
     return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
   }

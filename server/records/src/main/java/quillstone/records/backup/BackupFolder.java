@@ -17,6 +17,7 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -38,7 +39,8 @@ import quillstone.records.listing.KnownVersions;
  *
  * <p>Invariant: each attempt at a shard has files of its own, which nothing writes again. Only one
  * command can add the manifest, and it first makes all that this names durable. So a command that
- * wakes late can harm no backup.
+ * wakes late can harm no backup. The attempt of a part has a name of its own in any folder, so
+ * gathering replaces no file, and the latest attempt can be chosen.
  */
 public final class BackupFolder {
   private static final String MANIFEST = "backup.json";
@@ -47,7 +49,9 @@ public final class BackupFolder {
   private static final String NOTE = ".done";
   private static final String MAPPING = "mapping.json";
   private static final Pattern OF_A_SHARD =
-      Pattern.compile("shard-[0-9]{5}(\\.done|(\\.[0-9a-f]{16})?\\.(zst|versions))");
+      Pattern.compile("shard-[0-9]{5}(\\.[0-9a-f]{16})?\\.(done|zst|versions)");
+  private static final Pattern NOTE_OF_A_PART =
+      Pattern.compile("shard-[0-9]{5}\\.[0-9a-f]{16}\\.done");
   private static final SecureRandom ATTEMPTS = new SecureRandom();
   static final int BUNDLE_WRITES = 1024;
   static final int BUNDLE_BYTES = 1 << 20;
@@ -65,8 +69,19 @@ public final class BackupFolder {
    * @param subject the cluster, the index and the base, which all shards must share
    * @param origin as it was before the shard was read, with all that was left out meanwhile. Null
    *     in the notes of earlier releases
+   * @param gathered null unless a part wrote it: how many backups of the index had been completed
+   *     from parts by then
    */
-  public record Note(String subject, String began, Part part, @Nullable Origin origin) {}
+  public record Note(
+      String subject, String began, Part part, @Nullable Origin origin, @Nullable Long gathered) {
+    /** Whether it may be left over from one of so many backups in parts. */
+    public boolean precedes(long gatheredNow) {
+      return gathered != null && gathered < gatheredNow;
+    }
+  }
+
+  /** What a command puts in the {@link Note} of each shard. */
+  public record Author(String subject, @Nullable Origin origin, @Nullable Long gathered) {}
 
   private final BackupStore store;
 
@@ -82,8 +97,9 @@ public final class BackupFolder {
    * Makes the folder, which must be new or empty, so that no earlier backup is ever harmed.
    *
    * @param mayBeBegun whether it may instead have an unfinished backup
+   * @return the names of the files that it has
    */
-  public void create(boolean mayBeBegun) throws IOException {
+  public List<String> create(boolean mayBeBegun) throws IOException {
     List<String> names = store.prepare();
     boolean complete = names.contains(MANIFEST);
     boolean begun = !complete && names.stream().anyMatch(name -> name.endsWith(VERSIONS));
@@ -93,15 +109,19 @@ public final class BackupFolder {
               + " is not empty: give each backup a new folder"
               + (begun ? ", or go on with this one by --resume" : ""));
     }
+    return names;
   }
 
   /** Durably writes a whole shard, but for the versions that a verified base has, and its note. */
-  public Note write(
-      int shard, @Nullable Backup base, String subject, @Nullable Origin origin, Source source)
+  public Note write(int shard, @Nullable Backup base, Author author, Source source)
       throws IOException, InterruptedException {
     Instant began = Instant.now();
+    boolean ofPart = author.gathered != null;
+    Origin origin = author.origin;
     String attempt =
-        store.reserve(nameOf(shard, null, VERSIONS)) && store.reserve(nameOf(shard, null, BUNDLES))
+        !ofPart
+                && store.reserve(nameOf(shard, null, VERSIONS))
+                && store.reserve(nameOf(shard, null, BUNDLES))
             ? null
             : HexFormat.of().toHexDigits(ATTEMPTS.nextLong());
     try (VersionList earlier = base == null ? VersionList.empty() : base.versions(shard)) {
@@ -109,8 +129,12 @@ public final class BackupFolder {
       Part part = copy(shard, attempt, earlier, source, leftOut);
       var note =
           new Note(
-              subject, began.toString(), part, origin == null ? null : origin.leavingOut(leftOut));
-      store.replace(nameOf(shard, null, NOTE), CheckedJson.write(note));
+              author.subject,
+              began.toString(),
+              part,
+              origin == null ? null : origin.leavingOut(leftOut),
+              author.gathered);
+      store.replace(nameOf(shard, ofPart ? attempt : null, NOTE), CheckedJson.write(note));
       return note;
     }
   }
@@ -158,22 +182,51 @@ public final class BackupFolder {
         attempt);
   }
 
-  /** The note of a shard that an earlier command wrote, if that and the shard's files are sound. */
-  public @Nullable Note soundNote(int shard) {
+  /**
+   * The latest note of a shard among these files, if that and its own files are sound. An earlier
+   * one never stands in for it, since that may be of an earlier backup.
+   */
+  public @Nullable Note soundNote(int shard, List<String> names) {
     try {
-      ObjectNode json = JSON.readValue(read(nameOf(shard, null, NOTE)), ObjectNode.class);
-      if (CheckedJson.hasChecksum(json)) {
-        CheckedJson.verify(json, NOTE);
+      Note latest = null;
+      for (String name : notesOf(shard, names)) {
+        Note note = readNote(name);
+        if (latest == null || Instant.parse(note.began).isAfter(Instant.parse(latest.began))) {
+          latest = note;
+        }
       }
-      json.putIfAbsent("origin", json.nullNode());
-      json.withObjectProperty("part").putIfAbsent("attempt", json.nullNode());
-      Note note = JSON.treeToValue(json, Note.class);
-      verifyBundles(shard, note.part);
-      verifyVersions(shard, note.part);
-      return note;
-    } catch (IOException _) {
+      if (latest != null) {
+        verifyBundles(shard, latest.part);
+        verifyVersions(shard, latest.part);
+      }
+      return latest;
+    } catch (IOException | DateTimeException _) {
       return null;
     }
+  }
+
+  private static List<String> notesOf(int shard, List<String> names) {
+    String stem = nameOf(shard, null, ".");
+    return names.stream()
+        .filter(name -> name.startsWith(stem) && name.endsWith(NOTE))
+        .filter(OF_A_SHARD.asMatchPredicate())
+        .toList();
+  }
+
+  private Note readNote(String name) throws IOException {
+    ObjectNode json = JSON.readValue(read(name), ObjectNode.class);
+    if (CheckedJson.hasChecksum(json)) {
+      CheckedJson.verify(json, name);
+    }
+    json.putIfAbsent("origin", json.nullNode());
+    json.putIfAbsent("gathered", json.nullNode());
+    json.withObjectProperty("part").putIfAbsent("attempt", json.nullNode());
+    return JSON.treeToValue(json, Note.class);
+  }
+
+  /** Whether any of these files is the note of a part. */
+  public static boolean hasParts(List<String> names) {
+    return names.stream().anyMatch(NOTE_OF_A_PART.asMatchPredicate());
   }
 
   /** Declares the backup complete, once every shard has been written. */
@@ -199,12 +252,11 @@ public final class BackupFolder {
     writeMapping(manifest);
   }
 
-  /** The manifest of a backup whose command died just after it had sealed it, or else null. */
-  public @Nullable Manifest unfinishedSeal() throws IOException {
-    List<String> names = store.prepare();
-    return names.contains(MANIFEST)
-            && !names.contains(MAPPING)
-            && names.contains(nameOf(0, null, NOTE))
+  /** The manifest of a backup with these files, if its command died as it sealed it. Else null. */
+  public @Nullable Manifest unfinishedSeal(List<String> names) throws IOException {
+    return !names.contains(MAPPING)
+            && !notesOf(0, names).isEmpty()
+            && (names.contains(MANIFEST) || store.concludeForAnother(MANIFEST, names))
         ? manifest()
         : null;
   }

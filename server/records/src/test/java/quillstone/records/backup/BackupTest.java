@@ -10,6 +10,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,14 +53,43 @@ class BackupTest {
     folder.write(
         0,
         null,
-        "",
-        new Origin("aa", List.of(), null, LineageIdentity.NONE),
+        new BackupFolder.Author("", new Origin("aa", List.of(), null, LineageIdentity.NONE), null),
         (after, known) -> {
           leftOut = copied == KnownVersions.MAX_COUNT ? List.of("n1") : List.of();
           return page(after, known);
         });
 
-    assertThat(folder.soundNote(0)).extracting("origin.leftOut").isEqualTo(List.of("n1"));
+    assertThat(folder.soundNote(0, folder.create(true)))
+        .extracting("origin.leftOut")
+        .isEqualTo(List.of("n1"));
+  }
+
+  @Test
+  void ofPartsThatAreGatheredInAnyOrderTheLatestCountsOrNone() throws Exception {
+    var gathered = new BackupFolder(root.resolve("gathered"));
+    gathered.create(/* mayBeBegun= */ false);
+    writePart("monday");
+    change("new");
+    BackupFolder.Note latest = writePart("tuesday");
+
+    for (String day : List.of("tuesday", "monday")) {
+      for (String name : new FolderStore(root.resolve(day)).prepare()) {
+        Files.copy(
+            root.resolve(day, name),
+            root.resolve("gathered", name),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+
+    assertThat(gathered.soundNote(0, gathered.create(true))).isEqualTo(latest);
+    Files.delete(root.resolve("gathered", "shard-00000." + latest.part().attempt() + ".zst"));
+    assertThat(gathered.soundNote(0, gathered.create(true))).isNull();
+  }
+
+  private BackupFolder.Note writePart(String name) throws Exception {
+    var folder = new BackupFolder(root.resolve(name));
+    folder.create(/* mayBeBegun= */ true);
+    return folder.write(0, null, new BackupFolder.Author("", null, 0L), this::page);
   }
 
   @Test
@@ -145,7 +175,8 @@ class BackupTest {
     List<String> sealed = contentsOf("full");
     change("later");
 
-    BackupFolder.Note note = late.write(0, null, "", null, this::page);
+    BackupFolder.Note note =
+        late.write(0, null, new BackupFolder.Author("", null, null), this::page);
 
     assertThatThrownBy(() -> late.seal(manifestOf(note, null))).hasMessageContaining("another");
     assertThatThrownBy(() -> late.store().conclude("backup.json", new byte[1]))
@@ -169,7 +200,8 @@ class BackupTest {
     Class<?>[] types = {BackupStore.class};
     var store = (BackupStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, recorder);
     new BackupFolder(real).create(/* mayBeBegun= */ false);
-    BackupFolder.Note note = new BackupFolder(real).write(0, null, "", null, this::page);
+    BackupFolder.Note note =
+        new BackupFolder(real).write(0, null, new BackupFolder.Author("", null, null), this::page);
 
     new BackupFolder(store).seal(manifestOf(note, null));
 
@@ -224,8 +256,9 @@ class BackupTest {
     var folder = new BackupFolder(root.resolve(name));
     Backup base = baseName == null ? null : Backup.open(root.resolve(baseName));
     folder.create(/* mayBeBegun= */ false);
-    BackupFolder.Note note = folder.write(0, base, "", null, this::page);
-    assertThat(folder.soundNote(0)).isEqualTo(note);
+    BackupFolder.Note note =
+        folder.write(0, base, new BackupFolder.Author("", null, null), this::page);
+    assertThat(folder.soundNote(0, folder.create(true))).isEqualTo(note);
     var link =
         base == null ? null : new Manifest.Base("../" + baseName, base.manifest().fingerprint());
     folder.seal(manifestOf(note, link));
