@@ -10,6 +10,14 @@ public interface EvidenceSource {
    */
   CompletableFuture<Evidence> gather();
 
+  /**
+   * The same for a replica that has declined without the marks. It waits a second or two for slow
+   * or distant controllers, so the caller should go on meanwhile.
+   */
+  default CompletableFuture<Evidence> gatherPatiently() {
+    return gather();
+  }
+
   /** The evidence of queries that cannot wait for that. */
   default Evidence withoutMarks() {
     return new Evidence.ByPeer();

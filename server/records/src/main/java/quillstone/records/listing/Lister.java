@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
@@ -21,6 +22,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
+import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -158,6 +160,12 @@ public final class Lister implements Listings {
 
     private Loop.Timer timer = () -> {};
 
+    /** Begun at a decline of this page. Without peers, only the marks can prove a replica. */
+    private @Nullable CompletableFuture<Evidence> patientRead;
+
+    /** What the last such read has brought, if that was the marks. */
+    private @Nullable Evidence lateMarks;
+
     Walk(Selection selection, int endShard, Changes wanted, boolean onlyOpen, KnownVersions known) {
       this.onlyOpen = onlyOpen;
       this.wanted = wanted;
@@ -171,6 +179,8 @@ public final class Lister implements Listings {
       id = loop.random().nextLong();
       askedNanos = loop.nanos();
       untried.clear();
+      patientRead = null;
+      lateMarks = null;
       asking.put(id, this);
       attempt();
     }
@@ -179,6 +189,9 @@ public final class Lister implements Listings {
       timer.cancel();
       Page page = answer.page();
       if (page == null) {
+        if (patientRead == null || patientRead.isDone()) {
+          readPatiently();
+        }
         timer = loop.schedule(untried.isEmpty() ? PAUSE_NANOS : 0, this::attempt);
         return;
       }
@@ -193,6 +206,19 @@ public final class Lister implements Listings {
       } else {
         readAfter(nextShard);
       }
+    }
+
+    private void readPatiently() {
+      long asked = id;
+      patientRead = evidence.gatherPatiently();
+      loop.when(
+          patientRead,
+          read -> {
+            if (asked == id) {
+              lateMarks = read instanceof Evidence.ByMarks ? read : null;
+            }
+          },
+          _ -> {});
     }
 
     private void attempt() {
@@ -212,7 +238,7 @@ public final class Lister implements Listings {
       long asked = id;
       Key key = after;
       loop.when(
-          evidence.gather(),
+          lateMarks == null ? evidence.gather() : CompletableFuture.completedFuture(lateMarks),
           marks ->
               port.send(
                   node,

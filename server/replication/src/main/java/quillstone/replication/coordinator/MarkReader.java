@@ -23,6 +23,8 @@ public final class MarkReader implements EvidenceSource {
    */
   private static final int PATIENCE_WITH_THE_LIVE = 3;
 
+  private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Controllers that have failed get that time again so often, in a read that nobody waits for. */
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -72,16 +74,29 @@ public final class MarkReader implements EvidenceSource {
               .readMarks(PATIENCE_WITH_THE_LIVE * patienceNanos)
               .thenRun(() -> answeredLastTime = true);
     }
-    long waitNanos = patient ? PATIENCE_WITH_THE_LIVE * patienceNanos : patienceNanos;
+    return read(patient ? PATIENCE_WITH_THE_LIVE * patienceNanos : patienceNanos)
+        .thenApply(
+            evidence -> {
+              boolean answered = evidence instanceof Evidence.ByMarks;
+              if (patient || answered) {
+                answeredLastTime = answered;
+              }
+              return evidence;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Evidence> gatherPatiently() {
+    return read(LONG_PATIENCE_NANOS);
+  }
+
+  private CompletableFuture<Evidence> read(long waitNanos) {
     // Only a linearizable read will do. A write is acknowledged after its mark is committed, and
     // the state that this node last heard of may be from before that.
     return controllers
         .readMarks(waitNanos)
         .handle(
             (read, failure) -> {
-              if (patient || failure == null) {
-                answeredLastTime = failure == null;
-              }
               if (failure != null) {
                 byPeer.increment();
                 return withoutMarks();
