@@ -29,7 +29,7 @@ class DistantControllersTest {
   void theLastReplicaAnswersASearch(long tripMillis) {
     leaveOneReplica(tripMillis);
 
-    requireCompleteWithin(3 * SECONDS);
+    requireCompleteWithin(tripMillis < 100 ? SECONDS : 3 * SECONDS);
   }
 
   @Test
