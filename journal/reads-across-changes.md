@@ -1,6 +1,6 @@
 # Reads that are planned on one state and run on another
 
-Two wrong answers had this cause, and had been left as only designed.
+Three wrong answers had this cause.
 
 ## Slices
 
@@ -9,13 +9,39 @@ A slice was a run of its index's shards, so the slices of one export did not fit
 | option | result |
 | --- | --- |
 | Refuse a slice after a swap | Nothing ties one export's slices together, so every slice would be refused for an unknown time. Not built. |
-| Let a name keep its first number of shards for slicing | It needs a record at the controllers, and every later slice of a resharded name hashes its ids. Not built. |
+| Let a name keep its first number of shards for slicing | It needs a record at the controllers, and every later slice of a resharded name hashes its ids. Built later, for the names that 0.6 may have sliced. |
 | Drop other slices' ids at the coordinator | Totals, aggregations and the pages of a point in time would be wrong or short. Not built. |
 | **A slice is the hash of the id modulo `max`** | Chosen. |
 
 A shard is the same hash modulo the number of shards. So a slice lies in the shards that agree with it modulo the greatest common divisor of the two. If `max` divides the number of shards, those are wholly its own, and it costs what it did. Otherwise the query gains `Query.HashedIds`, which hashes only the documents that are still in the running, so a page in the order of ids hashes few.
 
-Nodes of 0.6 slice by runs, so all do until the upgrade has ended. A scroll or point in time notes which rule it began under. Slices that are opened on either side of that one moment do not fit, and no node can know.
+Nodes of 0.6 slice by runs, so all do until the upgrade has ended. At first the rule changed at that moment, and slices that were opened on either side of it did not fit. We had taken that for unavoidable, since no node can tell that two slices belong together. But it only means that no name may ever change its rule.
+
+| option | result |
+| --- | --- |
+| Change the rule some hours after the upgrade | It only moves the moment. Not built. |
+| Let each index of 0.6 keep its runs | A swap to a new index would no longer fit, even with the same number of shards. Not built. |
+| **Let each name of that time keep the ids of its runs** | Chosen. `EarlyNames` is recorded by the first change of the catalog at feature version 9, and until then follows from the catalog. |
+
+A new cluster's first index is such a name too, as nothing records which release founded it. An alias of indices with different numbers of shards goes by each index's own name, so its slices still do not fit if one of those is replaced.
+
+While the upgrade lasts, nodes of 0.6 cannot slice by another number of shards. To refuse the swap would stop operators for the sake of a rare export. So a sliced scroll through an alias is refused instead, once its index has a relative with another number.
+
+## New fields
+
+A pattern of fields, or a name of none, is read by the coordinator's mapping. A put can add a field before the shards rank.
+
+| option | result |
+| --- | --- |
+| Search again whenever a shard has a later field | Exact, but a load that adds fields starves every search of all fields. |
+| The same, but only if a document from before the search has gained one | One document that keeps gaining fields still starves it, and an exclusion must see new documents too. Not built. |
+| Let a shard keep its snapshot from before each new field | It may be older than the proof of freshness, and holds erasure back. Not built. |
+| Always send the query's text, for the shards to read again | It changes the shape of every such query, which the guesses and the fast rankers go by. |
+| **The first try takes the refusal, and later ones send the text** | Chosen. |
+
+The second try wraps each open query in two `Query.LaterFields`, which add and remove only documents with a later field. So all others keep their scores to the bit. A later field has no statistics, and scores as if one document had it. What `more_like_this` and `percolate` came to goes with the text, since a shard cannot look documents up.
+
+A name in a sort, an aggregation or a function cannot be read again at a shard. But it can be added only once, so it may refuse every try. A pattern in `highlight` or `fields` refuses only the first, so a hit can still lack the snippet of a field that is younger than its request.
 
 ## Lists of terms
 

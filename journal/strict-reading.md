@@ -37,10 +37,10 @@ Storing the parsed query would keep a filter's meaning through any change, but n
 | Spell a fuzzy word as a regular expression, which every release runs | By estimate its length grows with the cube of the word's for two edits, and it reads the whole dictionary. Not built. |
 | `Query.Fuzzy`, matched by the walk that expansions use; wildcards for prefixes | Chosen. |
 | Plan again whenever a new field changes the filter | The coordinator may not know of the field yet, and a load that adds fields would starve searches. Not built. |
-| `Query.LaterFields`, which each shard spells out | Chosen. It is added only for the patterns and objects by which a filter excludes, so a `term` filter sends what it did. At first it hid every document with such a field. Now the shard [reads the filter again](bugs/a-filtered-alias-leaves-out-a-document-that-gains-a-field.md). |
+| `Query.LaterFields`, which each shard spells out | Chosen. It is added only for a filter's patterns, objects and names of no field, so a `term` filter sends what it did. At first it hid every document with such a field. Now the shard [reads the filter again](bugs/a-filtered-alias-leaves-out-a-document-that-gains-a-field.md). |
 
-A job does without `LaterFields`, which could make its walk pass over a match. It searches again for each version that it has read.
+A job does without `LaterFields`. It [searches again](reads-across-changes.md#new-fields) if a shard has a new field that fits, and for each version that it has read.
 
-Both clauses need feature version 9. Until then `UpgradingSearches` turns them back into what 0.6 sends.
+Both clauses need feature version 9. Until then `UpgradingSearches` [uses the regular expression after all](bugs/during-an-upgrade-an-alias-shows-what-its-filter-hides.md), and checks the mapping after each answer.
 
 With a slop, an open phrase whose ending also fitted one of its other words, as in "seal seal", at first matched that word alone. To teach `PhraseFinder` which words share a term would leave nodes of 0.6 wrong. So the prefix is cut into the named terms and the ranges around them, which every release runs.

@@ -6,7 +6,7 @@
 
 **Cause.** A shard hid every document with a fitting field that the coordinator had not known, since only the API can read a filter.
 
-**Fix.** The shard reads the filter again by its own mapping, through `FilterReader`, and hides such a document only if that does.
+**Fix.** The shard reads the filter again by its own mapping, through `QueryText.Reader`, and hides such a document only if that does.
 
 **Test.** `HiddenDocumentsTest.aDocumentStaysInViewWhileItGainsSpellingsAndFields`.
 

@@ -48,7 +48,7 @@ record ClientAccess(
   public Searches searchesOf(CollectionEntry collection) {
     return new RestoringSearches(
         new PacingSearches(
-            UpgradingSearches.around(access.searchesOf(collection), collection, controllers),
+            UpgradingSearches.around(access.searchesOf(collection), collection, this),
             contact,
             writes),
         controllers,

@@ -15,6 +15,7 @@ import quillstone.index.io.ReadWatcher;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
+import quillstone.model.search.QueryText;
 import quillstone.model.search.Task;
 import quillstone.model.search.TermLists;
 import quillstone.model.store.ShardSearcher.Job;
@@ -120,7 +121,7 @@ final class JobExecution implements ScheduledWork {
         }
       }
 
-    } catch (TooMuchWorkException e) {
+    } catch (TooMuchWorkException | QueryText.UnfitException e) {
       finding = new Finding.Rejected(String.valueOf(e.getMessage()));
     } catch (TooComplexToDeterminizeException _) {
       finding = new Finding.Rejected("a wildcard pattern is too complex");
@@ -247,6 +248,8 @@ final class JobExecution implements ScheduledWork {
   private SteppedTask stepsOf(Task plain) {
     Mapping mapping = context.collection().mapping();
     return switch (plain) {
+      case Task.Rank rank when rank.search().isOutdatedIn(mapping) ->
+          () -> Finding.Rejected.OUTDATED;
       case Task.Rank rank -> {
         context.source().countSearches(1, 0);
         yield new HitSearch(context, rank, snapshot, shards, account, budget, job.remainingNanos());

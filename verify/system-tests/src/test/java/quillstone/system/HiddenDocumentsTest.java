@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /**
  * For random filters, no change of settings and no concurrent put shows a document that the filter
@@ -168,29 +167,75 @@ class HiddenDocumentsTest {
     writes.join();
   }
 
-  /** Nearly every search misses it, and the first that does ends the test. */
+  /** Each pair is the end of a request's line, and its body. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/_search?timeout=10s&q=jansen~1|",
+        "/_count?timeout=10s&q=jansen&default_operator=and|",
+        "/_search?timeout=10s|{'query': {'search_box': {'query': 'jansen'}}}",
+        "/_search?timeout=10s|{'query': {'exists': {'field': 'notes'}}}",
+        "/_search?timeout=10s|{'post_filter': {'multi_match': {'query': 'jansen', 'fields': 'notes.*'}}}",
+        "/_search?timeout=10s|{'query': {'bool': {'must': {'query_string': {'query': 'jansen'}}, 'should': {'more_like_this': {'like': 'jansen', 'fields': ['notes.first']}}}}}",
+        "-named/_search?timeout=10s|"
+      })
+  void soDoesOneWhoseWordMovesToANewField(String request) {
+    String index = "moving-" + Integer.toHexString(request.hashCode());
+    var admin = new JsonCalls(cluster.http("n1"));
+    admin.ok("PUT /" + index, "{'settings': {'number_of_shards': 1}}");
+    admin.ok("PUT /" + index + "/_doc/1", "{'notes': {'first': 'Jansen'}}");
+    admin.ok(
+        "PUT /%1$s/_alias/%1$s-named".formatted(index),
+        "{'filter': {'multi_match': {'query': 'jansen', 'fields': 'notes.*'}}}");
+
+    assertCountDuringPuts(1, "POST /" + index + request, index, _ -> "1");
+  }
+
   @Test
-  @KnownBug("a-search-of-all-fields-misses-a-word-that-moves-to-a-new-field")
-  void soDoesOneWhoseWordMovesToANewField() {
+  void aSearchExcludesByAFieldThatIsAddedMeanwhile() {
+    var admin = new JsonCalls(cluster.http("n1"));
+    admin.ok("PUT /excluding", "{'settings': {'number_of_shards': 1}}");
+    admin.ok("PUT /excluding/_doc/open", "{'notes': {'first': 'Smith'}}");
+
+    assertCountDuringPuts(
+        1, "POST /excluding/_search?timeout=10s&q=-jansen|", "excluding", String::valueOf);
+  }
+
+  @Test
+  void aJobCountsADocumentWhoseWordMovesToANewField() {
+    var admin = new JsonCalls(cluster.http("n1"));
+    admin.ok("PUT /counted", "{'settings': {'number_of_shards': 1}}");
+    admin.ok("PUT /counted/_doc/1", "{'notes': {'first': 'Jansen'}}");
+
+    assertCountDuringPuts(
+        1, "POST /counted/_delete_by_query?dry_run=true&q=jansen|", "counted", _ -> "1");
+  }
+
+  /** Each put has the word Jansen, in a field that is new to the index. */
+  private static void assertCountDuringPuts(
+      int expected, String request, String index, IntFunction<String> ids) {
     var admin = new JsonCalls(cluster.http("n1"));
     var reader = new JsonCalls(cluster.http("n2"));
-    admin.ok("PUT /moving", "{'settings': {'number_of_shards': 1}}");
-    admin.ok("PUT /moving/_doc/1", "{'note': 'Jansen'}");
-    var over = new AtomicBoolean();
     var writes =
         CompletableFuture.runAsync(
             () -> {
-              for (int n = 0; n < 200 && !over.get(); n++) {
-                admin.ok("PUT /moving/_doc/1", "{'note%d': 'Jansen'}".formatted(n));
+              for (int n = 0; n < 30; n++) {
+                admin.ok(
+                    "PUT /%s/_doc/%s".formatted(index, ids.apply(n)),
+                    "{'notes': {'n%d': 'Jansen'}}".formatted(n));
               }
             });
+    String[] parts = request.split("\\|", -1);
     try {
-      while (!writes.isDone()) {
-        JsonNode found = reader.ok("POST /moving/_search?timeout=10s&q=jansen~1", "");
-        assertThat(found.at("/hits/hits")).hasSize(1);
-      }
+      do {
+        JsonNode found = reader.ok(parts[0], parts[1]);
+        long count =
+            Stream.of("/hits/total/value", "/count", "/total")
+                .mapToLong(place -> found.at(place).asLong())
+                .sum();
+        assertThat(count).as(found.toString()).isEqualTo(expected);
+      } while (!writes.isDone());
     } finally {
-      over.set(true);
       writes.join();
     }
   }

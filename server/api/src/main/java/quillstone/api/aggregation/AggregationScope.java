@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.MappingJson;
 import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.OpenNames;
 import quillstone.api.query.QueryParser;
 import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
@@ -128,6 +129,7 @@ record AggregationScope(
     }
     if (field == null) {
       UnmappedFields.requireIgnored(mapping, name);
+      OpenNames.note(name);
       Mapping.Field other = queries.searched().field(name);
       return other == null
           ? Mapping.Field.of(name, ifUnmapped)

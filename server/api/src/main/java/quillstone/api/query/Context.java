@@ -136,6 +136,7 @@ record Context(
   /** For a name or pattern that fits no field. Throws unless it is to be ignored. */
   void takeAsEmpty(String name) {
     UnmappedFields.requireIgnored(mapping, name);
+    expansion.noteOpen(name);
     // To search all fields where there are none is no slip.
     if (!name.equals("*") || !mapping.fields().isEmpty()) {
       dropped().missing(name);

@@ -47,7 +47,11 @@ public final class FieldExpansion {
   public List<Field> fitting(String pattern) {
     if (pattern.indexOf('*') < 0) {
       Field field = mapping.field(pattern);
-      return field == null ? List.of() : List.of(field);
+      if (field == null) {
+        noteOpen(pattern);
+        return List.of();
+      }
+      return List.of(field);
     }
     if (++patterns > MAX_PATTERNS) {
       throw ApiException.badRequest(
@@ -98,16 +102,16 @@ public final class FieldExpansion {
     return patterns > 0;
   }
 
-  /** Notes a pattern that a later field may fit. */
+  /** Notes a pattern or a name that a later field may fit. */
   void noteOpen(String pattern) {
-    if (dropped.isStrict()) {
-      openNames.add(pattern);
-    }
+    openNames.add(pattern);
   }
 
-  /** Those of a query that is read strictly. */
-  Set<String> openNames() {
-    return openNames;
+  /** Those since the last call. */
+  public List<String> takeOpenNames() {
+    List<String> taken = openNames.isEmpty() ? List.of() : List.copyOf(openNames);
+    openNames.clear();
+    return taken;
   }
 
   DroppedClauses dropped() {

@@ -6,8 +6,10 @@ import static quillstone.api.query.Queries.ALL;
 import static quillstone.api.query.Queries.NONE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import quillstone.http.Parameters;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
+import quillstone.model.search.QueryText;
 import quillstone.model.search.Rescoring;
 
 /** Reads one request's query. */
@@ -64,6 +67,12 @@ public final class QueryParser {
 
   private Mapping searched;
 
+  /** What the clauses that look documents up have come to. */
+  private final List<Query> lookedUp = new ArrayList<>(0);
+
+  /** Those of an earlier reading that this one has yet to meet, if it repeats one. */
+  private @Nullable Iterator<Query> toRepeat;
+
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
     this(mapping, nowMillis, new RegularExpressions());
@@ -97,6 +106,12 @@ public final class QueryParser {
   public QueryParser on(Supplier<List<String>> names) {
     context.expansion().nameIndex(names);
     return this;
+  }
+
+  /** Tells it what the first reading of this query knew. */
+  QueryParser repeating(QueryText text) {
+    toRepeat = text.lookedUp().iterator();
+    return on(text::indexNames);
   }
 
   public String indexName() {
@@ -139,15 +154,16 @@ public final class QueryParser {
   }
 
   public Query parse(JsonNode query) {
-    return whole(
-        () -> {
-          Query whole = clause("query", query);
-          Rescoring.Part scored = parts.of(whole);
-          if (scored != null) {
-            rescoring = requireNonNullElse(rescoring, Rescoring.NONE).of(scored);
-          }
-          return whole;
-        });
+    return settled(QueryText.Kind.BODY, () -> query, () -> whole(() -> scoredClause(query)));
+  }
+
+  private Query scoredClause(JsonNode query) {
+    Query whole = clause("query", query);
+    Rescoring.Part scored = parts.of(whole);
+    if (scored != null) {
+      rescoring = requireNonNullElse(rescoring, Rescoring.NONE).of(scored);
+    }
+    return whole;
   }
 
   /** Those of the whole request, which share their limits. */
@@ -157,7 +173,37 @@ public final class QueryParser {
 
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
-    return whole(() -> ended(QueryString.fromUrl(context.analyzedBy(url), url)));
+    return settled(
+        QueryText.Kind.URL,
+        () -> ownOf(url),
+        () -> whole(() -> ended(QueryString.fromUrl(context.analyzedBy(url), url))));
+  }
+
+  private static JsonNode ownOf(Parameters url) {
+    ObjectNode own = JsonNodeFactory.instance.objectNode();
+    url.values().forEach(own::put);
+    return own.retain(PARAMETERS.split(" "));
+  }
+
+  /** Reads one query, which may stand within another, and settles its {@link OpenNames}. */
+  private Query settled(QueryText.Kind kind, Supplier<JsonNode> written, Supplier<Query> read) {
+    FieldExpansion expansion = context.expansion();
+    List<String> outer = expansion.takeOpenNames();
+    int earlier = lookedUp.size();
+    Query query = read.get();
+    List<String> own = expansion.takeOpenNames();
+    outer.forEach(expansion::noteOpen);
+    return OpenNames.settled(
+        query,
+        own,
+        context.mapping(),
+        () ->
+            new QueryText(
+                kind,
+                written.get().toString(),
+                context.dates().nowMillis(),
+                expansion.indexNames(),
+                List.copyOf(lookedUp.subList(earlier, lookedUp.size()))));
   }
 
   private Query whole(Supplier<Query> build) {
@@ -191,7 +237,11 @@ public final class QueryParser {
   /** Reads a further query of the request, whose scores play no part. */
   public Query parseUnscored(String place, JsonNode query) {
     optionalDepth++;
-    Query parsed = sideLimits.next(() -> clause(place, query, Share.NOTHING));
+    Query parsed =
+        settled(
+            QueryText.Kind.BODY,
+            () -> query,
+            () -> sideLimits.next(() -> clause(place, query, Share.NOTHING)));
     optionalDepth--;
     return parsed;
   }
@@ -210,18 +260,18 @@ public final class QueryParser {
     if (filter.isEmpty()) {
       return query;
     }
-    Query whole = WholeFilters.closedToNewFields(usable(filter), filter, context);
+    Query whole = WholeFilters.withNewFields(usable(filter), filter, context);
     return AliasFilters.limit(query, whole, secret);
   }
 
-  /**
-   * The same for a job, which must pass over no match. It searches again for each version that it
-   * has read, by a mapping that has all the fields of that.
-   */
+  /** The same for a job, which reads it again whenever a new field has outdated it. */
   public Query limitedForJob(Query query, String filter) {
-    return filter.isEmpty()
-        ? query
-        : AliasFilters.limit(query, usable(filter), /* secret= */ false);
+    if (filter.isEmpty()) {
+      return query;
+    }
+    Query read = usable(filter);
+    context.expansion().takeOpenNames().forEach(OpenNames::note);
+    return AliasFilters.limit(query, read, /* secret= */ false);
   }
 
   /** Reads an alias's filter, and throws unless it can be used. */
@@ -277,6 +327,11 @@ public final class QueryParser {
   /** Whether a clause was left out, because its {@link LikenessSource} does not know enough. */
   public boolean isProvisional() {
     return provisional;
+  }
+
+  private Query lookUp(Supplier<Query> clause) {
+    lookedUp.add(toRepeat == null ? clause.get() : toRepeat.next());
+    return lookedUp.getLast();
   }
 
   private Query moreLikeThis(Options body) {
@@ -450,8 +505,8 @@ public final class QueryParser {
                   clause("filter", body.requiredNode("filter"), Share.NOTHING)));
       case "function_score" -> scored(body, functionScore(body));
       case "boosting" -> scored(body, boosting(body));
-      case "more_like_this" -> finished(body, moreLikeThis(body));
-      case "percolate" -> finished(body, percolate(node, body));
+      case "more_like_this" -> lookUp(() -> finished(body, moreLikeThis(body)));
+      case "percolate" -> lookUp(() -> finished(body, percolate(node, body)));
       case "match_all" -> finished(body, ALL);
       case "match_none" -> finished(body, NONE);
       default -> throw ApiException.malformed("unknown or unsupported query [" + type + "]");

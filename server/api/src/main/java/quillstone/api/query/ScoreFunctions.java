@@ -98,6 +98,7 @@ record ScoreFunctions(Context context, QueryParser queries) {
     String name = options.required("field");
     if (context.mapping().field(name) == null) {
       UnmappedFields.requireIgnored(context.mapping(), name);
+      OpenNames.note(name);
     } else {
       var _ = numberField(options, name);
     }

@@ -110,7 +110,9 @@ final class ValueQueries {
     Mapping mapping = context.mapping();
     var fitting = new HashSet<>(context.expansion().fitting(pattern));
     String object = pattern + ".";
-    context.expansion().noteOpen(object + "*");
+    if (mapping.field(pattern) == null) {
+      context.expansion().noteOpen(object + "*");
+    }
     mapping.rules().aliases().keySet().stream()
         .filter(alias -> alias.startsWith(object))
         .forEach(alias -> fitting.addAll(context.expansion().fitting(alias)));

@@ -9,10 +9,12 @@ import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.NewFields;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 import quillstone.model.search.QueryLeaves;
+import quillstone.model.search.QueryText;
 import quillstone.model.search.WordPattern;
 
 /**
@@ -86,29 +88,30 @@ final class WholeFilters {
   }
 
   /**
-   * Where it excludes by a pattern or an object, it also excludes by the fields that documents have
-   * brought there since. Only a search that runs beside their puts meets one.
+   * It goes by the fields that documents have brought since, too, where it has a pattern, an object
+   * or a name of no field. Only a search that runs beside their puts meets one.
    */
-  static Query closedToNewFields(Query filter, String json, Context context) {
-    Mapping mapping = context.mapping();
-    FieldExpansion read = context.expansion();
-    Set<String> excluding = read.openNames().isEmpty() ? Set.of() : Exclusions.of(filter);
-    if (excluding.isEmpty()) {
+  static Query withNewFields(Query filter, String json, Context context) {
+    List<String> open = context.expansion().takeOpenNames();
+    if (open.isEmpty() || filter instanceof Query.MatchNone) {
       return filter;
     }
+    Mapping mapping = context.mapping();
+    Set<String> excluding = Exclusions.of(filter);
     var fields = new FieldExpansion(mapping);
-    List<String> patterns =
-        read.openNames().stream()
+    List<String> hiding =
+        open.stream()
             .filter(
                 pattern ->
                     fields.fitting(pattern).stream().map(Field::name).anyMatch(excluding::contains))
             .toList();
-    if (patterns.isEmpty()) {
-      return filter;
-    }
-    // Without a time, searches that repeat are equal, and shards remember their hits.
-    long nowMillis = json.contains("now") ? context.dates().nowMillis() : 0;
-    Query later = new Query.LaterFields(mapping.added().size(), patterns, json, nowMillis);
-    return new Query.Bool(List.of(), List.of(), List.of(filter), List.of(later), 0);
+    var text =
+        new QueryText(
+            QueryText.Kind.FILTER, json, context.dates().nowMillis(), List.of(), List.of());
+    int known = mapping.added().size();
+    Query widened = OpenNames.widened(filter, new NewFields(known, open), text);
+    return hiding.isEmpty()
+        ? widened
+        : OpenNames.narrowed(widened, new NewFields(known, hiding), text);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.FieldExpansion;
+import quillstone.api.query.OpenNames;
 import quillstone.api.query.QueryParser;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
@@ -45,6 +46,7 @@ record Highlights(Mapping mapping, QueryParser queries) {
         if (fitting.isEmpty()) {
           UnmappedFields.requireIgnored(mapping, pattern);
         }
+        expansion.takeOpenNames().forEach(OpenNames::note);
         if (own.query() != null && !fitting.isEmpty()) {
           queryBytes += fitting.size() * SearchWeight.of(own.query());
           if (queryBytes > MAX_QUERY_BYTES) {
@@ -96,6 +98,7 @@ record Highlights(Mapping mapping, QueryParser queries) {
       Mapping.Field field = mapping.asIfAllIndexed().field(name);
       if (field == null) {
         UnmappedFields.requireIgnored(mapping, name);
+        OpenNames.note(name);
       } else if (field.type().isTextual()) {
         mapped.add(name);
       } else {

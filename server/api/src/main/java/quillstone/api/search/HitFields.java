@@ -18,6 +18,7 @@ import quillstone.api.input.SourceChoice;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.DateMath;
 import quillstone.api.query.FieldExpansion;
+import quillstone.api.query.OpenNames;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.schema.DateFormat;
@@ -64,6 +65,7 @@ record HitFields(JsonNode specs, @Nullable String extra, SourceChoice shown) {
       if (fitting.isEmpty()) {
         UnmappedFields.requireIgnored(mapping, spec.pattern);
       }
+      expansion.takeOpenNames().forEach(OpenNames::note);
       for (Field field : fitting) {
         if (spec.format != null && !field.type().isDate()) {
           throw ApiException.badRequest("[" + field.name() + "] takes no [format]: it is no date");

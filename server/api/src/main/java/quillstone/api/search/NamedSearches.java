@@ -62,12 +62,14 @@ record NamedSearches(
       return onWorker.get();
     }
     var caughtUp = new AtomicBoolean();
+    var tried = new AtomicBoolean();
     BiFunction<IndexNames, List<Index>, CompletableFuture<Result>> search =
         (names, chosen) -> {
           if (turns.isTooSlowHere(chosen)) {
             return onWorker.get();
           }
           var held = new SearchRoom(request.answerRoom());
+          var watch = new FieldWatch(/* isFirstTry= */ !tried.getAndSet(true));
           BiFunction<SearchPlan, Answer.Found, Result> noting =
               (plan, found) -> {
                 caughtUp.compareAndSet(false, !found.coverage().partial());
@@ -78,7 +80,11 @@ record NamedSearches(
                 SearchRequest parsed =
                     AnalysisDeadline.within(
                         () -> turns.requireTime(timeout),
-                        () -> Rescans.charged(() -> reader.read(parser, chosen)));
+                        () ->
+                            Rescans.charged(
+                                () ->
+                                    watch.during(
+                                        () -> reader.read(parser.in(names.catalog()), chosen))));
                 if (chosen.size() > ParsingTurns.MAX_INDICES_ON_SOCKET) {
                   turns.requireTime(parsed.policy().timeout());
                 }
@@ -94,7 +100,7 @@ record NamedSearches(
                 Supplier<SearchPlan> forEachIndex =
                     () ->
                         SearchPlan.of(
-                            lookups.watching(held.charging(chosen)),
+                            lookups.watching(held.charging(watch.watching(chosen))),
                             request.caller(),
                             indices.gate(),
                             lookups::sourceFor,
@@ -117,6 +123,11 @@ record NamedSearches(
           return held.during(
               () ->
                   runFirst(turns, first, parse, lookups, others, noting)
+                      .thenCompose(
+                          result ->
+                              watch.isOutdated()
+                                  ? catchUpAndTryAgain(request, caughtUp)
+                                  : CompletableFuture.completedFuture(result))
                       .thenApply(
                           result -> {
                             if (!indices.known().equals(names)) {
@@ -141,6 +152,16 @@ record NamedSearches(
                   latest -> search.apply(latest, latest.toSearch(selection, request.caller())))
               : search.apply(names, chosen);
         });
+  }
+
+  private CompletableFuture<Result> catchUpAndTryAgain(Request request, AtomicBoolean caughtUp) {
+    return indices
+        .refresh(readNanos(request) / 3)
+        .thenApply(
+            answered -> {
+              caughtUp.compareAndSet(false, answered);
+              throw Indices.changed();
+            });
   }
 
   private SearchPlan confirmingNames(SearchPlan plan, Request request) {

@@ -18,13 +18,13 @@ import quillstone.api.search.SearchPolicy.Partials;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Collapse;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Refinement;
 import quillstone.model.search.Search;
-import quillstone.model.search.Slice;
 import quillstone.model.search.SortKey;
 
 /**
@@ -35,6 +35,7 @@ import quillstone.model.search.SortKey;
  * @param filter the JSON of a query that every hit must match too, or empty
  * @param secret whether what that hides must count for nothing in scores
  * @param clockMillis this node's time, read once for all those indices
+ * @param catalog in which the names were looked up, or null if the request can have no slice
  */
 record SearchParser(
     Supplier<List<String>> index,
@@ -44,7 +45,8 @@ record SearchParser(
     boolean secret,
     RegularExpressions regexps,
     LikenessSource likenesses,
-    long clockMillis) {
+    long clockMillis,
+    @Nullable CollectionCatalog catalog) {
   /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference routing request_cache"
@@ -76,7 +78,6 @@ record SearchParser(
   /** One late page would end an export, so the smallest gets the time of so many hits. */
   private static final int EXPORTED_HITS = 1000;
 
-  private static final int MAX_SLICES = 1024;
   private static final String STORED = "stored_fields";
 
   /** For a search of one index. */
@@ -88,13 +89,26 @@ record SearchParser(
       RegularExpressions regexps,
       LikenessSource likenesses) {
     this(
-        index, declared, declared, filter, secret, regexps, likenesses, System.currentTimeMillis());
+        index,
+        declared,
+        declared,
+        filter,
+        secret,
+        regexps,
+        likenesses,
+        System.currentTimeMillis(),
+        null);
   }
 
   /** The same for one of a request's several searches. */
   SearchParser sharing(RegularExpressions ofRequest) {
     return new SearchParser(
-        index, declared, searched, filter, secret, ofRequest, likenesses, clockMillis);
+        index, declared, searched, filter, secret, ofRequest, likenesses, clockMillis, catalog);
+  }
+
+  SearchParser in(CollectionCatalog names) {
+    return new SearchParser(
+        index, declared, searched, filter, secret, regexps, likenesses, clockMillis, names);
   }
 
   /** Reads a search, or one page of the scroll whose search it is. */
@@ -174,8 +188,7 @@ record SearchParser(
                     .withRevisions(showsRevisions))
             .shownFrom(from)
             .refinedBy(refinement(parser, body, grouping, listed))
-            .within(
-                slice(body, scroll != null ? scroll.index() : pit == null ? null : pit.index()));
+            .within(Slices.of(body, scroll, pit, index, catalog));
     if (!sorting.scoreCursor().isEmpty() && !parser.isProvisional()) {
       try {
         search = scoredAsBefore(search, sorting.scoreCursor(), url, body, nowMillis, listed);
@@ -296,23 +309,6 @@ record SearchParser(
       return policy.narrowedTo(Partials.NONE);
     }
     return size > 0 && sorting.endsWithId() ? policy.narrowedTo(Partials.WITH_A_HIT) : policy;
-  }
-
-  private static @Nullable Slice slice(Options body, @Nullable WalkTarget walk) {
-    if (body.node("slice") == null) {
-      return null;
-    }
-    if (walk == null) {
-      throw ApiException.badRequest("[slice] needs a [scroll] or a [pit]");
-    }
-    Options slice = body.object("slice");
-    var _ = slice.required("id");
-    var _ = slice.required("max");
-    var _ = slice.choice("field", "_id");
-    int count = (int) slice.number("max", 0, 2, MAX_SLICES);
-    int id = slice.count("id", 0, count - 1);
-    slice.finish();
-    return walk.slicesByIds() ? Slice.ofIds(id, count) : new Slice(id, count);
   }
 
   /** A search that counts every match and returns none. */

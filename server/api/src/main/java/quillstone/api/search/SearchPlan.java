@@ -86,7 +86,8 @@ record SearchPlan(
                     /* secret= */ false,
                     regexps,
                     LikenessSource.NOTHING,
-                    clockMillis));
+                    clockMillis,
+                    null));
     Mapping all = unions.next();
     SearchRequest whole = check.apply(all);
     unions.forEachRemaining(
@@ -113,7 +114,8 @@ record SearchPlan(
                   index.secret(),
                   regexps,
                   likenesses.apply(index),
-                  clockMillis));
+                  clockMillis,
+                  null));
       requireComparable(whole, all, own, index);
       requests.add(own);
       Search search = SharedIds.resume(own.search(), index.name(), own.sorting().placeCursor());

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.analysis.InvalidValueException;
 import quillstone.api.input.Options;
 import quillstone.api.mapping.UnmappedFields;
+import quillstone.api.query.OpenNames;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.model.schema.Mapping;
@@ -251,8 +252,11 @@ record Sorting(List<SortedField> keys, int shown, @Nullable List<Value> after, S
       throw ApiException.badRequest(
           "the [mode] [%s] needs a date or number field, not [%s]".formatted(mode, name));
     }
-    if (field == null && unmappedType == null) {
-      UnmappedFields.requireIgnored(mapping, name);
+    if (field == null) {
+      if (unmappedType == null) {
+        UnmappedFields.requireIgnored(mapping, name);
+      }
+      OpenNames.note(name);
     }
     Mapping.Type type =
         switch (options.text("unmapped_type", "keyword")) {

@@ -21,7 +21,7 @@ import quillstone.model.wire.Added;
  * key, and must find those very indices, with the same filters.
  *
  * @param filters a digest of those, or 0 if none can apply or an earlier release made this
- * @param slicesByIds false if it began while a node of 0.6 could slice it, by runs of shards
+ * @param upgraded false if it began while a node of 0.6 could slice it, by runs of shards
  */
 record WalkTarget(
     String names,
@@ -30,7 +30,7 @@ record WalkTarget(
     @Added(2) boolean skipsPatterns,
     @Added(3) List<Integer> otherIds,
     @Added(4) int filters,
-    @Added(5) boolean slicesByIds) {
+    @Added(5) boolean upgraded) {
   /**
    * A walk through an alias ends when that moves, since deletes through it then go elsewhere. One
    * through a pattern outlasts the creation of other indices that fit.

@@ -260,6 +260,9 @@ public record Ledger(
     if (featureVersion() >= FeatureVersion.LINEAGE_HISTORY) {
       after = after.with(Memberships.carry(catalog(), after.catalog()));
     }
+    if (featureVersion() >= FeatureVersion.SLICES_BY_IDS) {
+      after = after.with(after.catalog().with(catalog().earlyNames()));
+    }
     after = after.with(LineageIdentities.in(this).carryInto(after.catalog()));
     after = after.with(after.catalog().withRemains(UnpurgedShards.carry(this, after)));
     after = after.with(LineageIdentities.in(after).reviving(catalog(), change));

@@ -33,6 +33,7 @@ import quillstone.model.wire.Added;
  * @param standings by id, that of the backup which a collection was restored or copied from
  * @param releases rises whenever a {@linkplain PendingJoin hold} ends
  * @param offsiteRecord null while it would be empty. Use {@link #offsite}
+ * @param earlyRecord null until the first change at feature version 9. Use {@link #earlyNames}
  */
 public record CollectionCatalog(
     List<CollectionEntry> entries,
@@ -50,7 +51,8 @@ public record CollectionCatalog(
     @Added(10) List<PendingJoin> joins,
     @Added(11) Map<Integer, BackupStanding> standings,
     @Added(12) long releases,
-    @Added(13) @Nullable Offsite offsiteRecord) {
+    @Added(13) @Nullable Offsite offsiteRecord,
+    @Added(19) @Nullable EarlyNames earlyRecord) {
   /** Every node is sent a line for each whenever one changes. */
   public static final int MAX_COLLECTIONS = 1000;
 
@@ -99,6 +101,7 @@ public record CollectionCatalog(
         List.of(),
         Map.of(),
         0,
+        null,
         null);
   }
 
@@ -158,6 +161,16 @@ public record CollectionCatalog(
     var copy = new Draft();
     copy.offsiteRecord = newOffsite.equals(Offsite.NONE) ? null : newOffsite;
     return copy.build();
+  }
+
+  public CollectionCatalog with(EarlyNames names) {
+    var copy = new Draft();
+    copy.earlyRecord = names;
+    return copy.build();
+  }
+
+  public EarlyNames earlyNames() {
+    return earlyRecord == null ? EarlyNames.of(byName()) : earlyRecord;
   }
 
   public Offsite offsite() {
@@ -286,6 +299,7 @@ public record CollectionCatalog(
     Map<Integer, BackupStanding> standings = standings();
     long releases = releases();
     @Nullable Offsite offsiteRecord = offsiteRecord();
+    @Nullable EarlyNames earlyRecord = earlyRecord();
 
     CollectionCatalog build() {
       return new CollectionCatalog(
@@ -304,7 +318,8 @@ public record CollectionCatalog(
           joins,
           standings,
           releases,
-          offsiteRecord);
+          offsiteRecord,
+          earlyRecord);
     }
   }
 }

@@ -24,5 +24,8 @@ public sealed interface Answer {
   record Overloaded(String detail) implements Answer {}
 
   /** The search is past a limit of work, and would be again. */
-  record Rejected(String reason) implements Answer {}
+  record Rejected(String reason) implements Answer {
+    /** The one that a later mapping mends. */
+    public static final Rejected OUTDATED = new Rejected(Finding.Rejected.OUTDATED.reason());
+  }
 }

@@ -270,7 +270,9 @@ public final class DraftResolver {
     double idf = 0;
     for (WordPattern pattern : ProximityTerms.patterns(open)) {
       List<Query.Term> terms =
-          textsOf(pattern).stream().map(text -> new Query.Term(open.field(), text)).toList();
+          textsOf(chosen(pattern)).stream()
+              .map(text -> new Query.Term(open.field(), text))
+              .toList();
       long units =
           ProximityTerms.weighs(open, pattern)
               ? Math.round(IDF_UNITS * idfOfUncounted(terms, found, counted))
@@ -283,7 +285,7 @@ public final class DraftResolver {
     ProximityRule rule =
         opensLists
             ? ProximityRule.withWords(open.rule(), this::laterWord)
-            : TermLists.spelledOut(open.rule(), this::textsOf);
+            : TermLists.spelledOut(open.rule(), pattern -> textsOf(variants(pattern)));
     return new Query.Proximity(open.field(), rule, open.spans(), open.spans() ? (float) idf : 0);
   }
 
@@ -323,8 +325,8 @@ public final class DraftResolver {
     return idf;
   }
 
-  private List<String> textsOf(WordPattern pattern) {
-    return chosen(pattern).stream().map(Variant::text).toList();
+  private static List<String> textsOf(List<Variant> variants) {
+    return variants.stream().map(Variant::text).toList();
   }
 
   private List<Variant> chosen(WordPattern pattern) {

@@ -13,7 +13,12 @@ public final class EqualScores {
         Mapping.Field field = mapping.field(term.field());
         yield field != null && field.type() == Mapping.Type.KEYWORD;
       }
-      case Query.Phrase _, Query.Proximity _, Query.DisMax _, Query.Draft _, Query.LaterTerms _ ->
+      case Query.Phrase _,
+          Query.Proximity _,
+          Query.DisMax _,
+          Query.Draft _,
+          Query.LaterFields _,
+          Query.LaterTerms _ ->
           false;
       case Query.Boost boost -> in(boost.query(), mapping);
       case Query.Bool bool -> bool.should().isEmpty() && inEach(bool.must(), mapping);
@@ -23,7 +28,6 @@ public final class EqualScores {
           Query.Wildcard _,
           Query.Regexp _,
           Query.Fuzzy _,
-          Query.LaterFields _,
           Query.HashedIds _,
           Query.Range _,
           Query.Ids _,

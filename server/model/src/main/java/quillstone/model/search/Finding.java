@@ -201,6 +201,10 @@ public sealed interface Finding {
             "more costly searches like this one are running than can finish in time:"
                 + " send fewer at once, or give a longer timeout");
 
+    /** See {@link Search#outdatedBy}. Its caller plans the search again. */
+    public static final Rejected OUTDATED =
+        new Rejected("the index has gained a field or a term during the search: send it again");
+
     public static final Rejected TOO_MUCH_TEXT =
         new Rejected(
             ("the hits carry more than %d MiB of text: lower size, ask for less of _source,"

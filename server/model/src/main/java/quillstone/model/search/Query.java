@@ -3,7 +3,6 @@ package quillstone.model.search;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Tag;
 
@@ -102,36 +101,32 @@ public sealed interface Query {
   record Fuzzy(WordPattern pattern) implements Query {}
 
   /**
-   * What an alias's filter hides by fields that the query's mapping lacked, and whose names fit one
-   * of these patterns. Each shard reads the filter again, by its own mapping.
-   *
-   * @param known how many fields had been added to the query's mapping
-   * @param nowMillis what {@code now} means in the filter
+   * The documents that have one of a query's new fields, and match it or else do not. Each shard
+   * reads the query again, by its own mapping. They score as in that reading.
    */
   @Tag(20)
-  record LaterFields(int known, List<String> patterns, String filter, long nowMillis)
-      implements Query {
-    /** The clauses for a shard's mapping, of which any will do. As a rule there is none. */
-    public List<Query> in(Mapping mapping) {
-      List<Query> values =
-          mapping.added().stream()
-              .skip(known)
-              .filter(name -> patterns.stream().anyMatch(pattern -> Glob.matches(pattern, name)))
-              .<Query>map(Exists::new)
-              .toList();
+  record LaterFields(NewFields fields, QueryText text, boolean matching) implements Query {
+    /** The plain clause for a shard's mapping. */
+    public Query in(Mapping mapping) {
+      List<Query> values = fields.in(mapping).stream().<Query>map(Exists::new).toList();
       if (values.isEmpty()) {
-        return values;
+        return new MatchNone();
       }
-      Query shown = FilterReader.Provided.INSTANCE.read(mapping, filter, nowMillis);
-      return List.of(new Bool(List.of(), values, List.of(), List.of(shown), 1));
+      List<Query> any = List.of(new Bool(List.of(), values, List.of(), List.of(), 0));
+      List<Query> read = List.of(text.readBy(mapping));
+      return matching
+          ? new Bool(read, List.of(), any, List.of(), 0)
+          : new Bool(List.of(), List.of(), any, read, 0);
     }
   }
 
-  /** The ids whose {@linkplain Key#hashOf hash} leaves this remainder. */
+  /**
+   * The ids whose {@linkplain Key#hashOf hash} leaves one of so many remainders, from the first.
+   */
   @Tag(21)
-  record HashedIds(int remainder, int divisor) implements Query {
+  record HashedIds(int first, int remainders, int divisor) implements Query {
     public boolean has(byte[] id) {
-      return Math.floorMod(Key.hashOf(id), divisor) == remainder;
+      return Math.floorMod((long) Key.hashOf(id) - first, divisor) < remainders;
     }
   }
 

@@ -3,6 +3,7 @@ package quillstone.model.search;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
 import quillstone.model.wire.Added;
 
 /**
@@ -19,6 +20,7 @@ import quillstone.model.wire.Added;
  * @param refinement null if the hits are simply the best matches
  * @param sharesCount whether some shards may stop counting at {@link #countLimitIn their share}
  * @param closesLists whether no shard may be sent {@link Query.LaterTerms}
+ * @param outdatedBy a shard that has any of these answers {@link Finding.Rejected#OUTDATED}
  */
 public record Search(
     Query query,
@@ -33,7 +35,8 @@ public record Search(
     @Added(3) @Nullable Slice slice,
     @Added(4) @Nullable Refinement refinement,
     @Added(20) boolean sharesCount,
-    @Added(21) boolean closesLists) {
+    @Added(21) boolean closesLists,
+    @Added(22) @Nullable NewFields outdatedBy) {
   /** A part counts so many standard deviations past its share, and then some more. */
   private static final int COUNT_DEVIATIONS = 5;
 
@@ -48,7 +51,9 @@ public record Search(
       long countUpTo,
       List<Facet> facets,
       Fetch fetch) {
-    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null, false, false);
+    this(
+        query, limit, sort, after, countUpTo, facets, fetch, null, 0, null, null, false, false,
+        null);
   }
 
   public Search scoredOn(Statistics given) {
@@ -117,6 +122,17 @@ public record Search(
     var copy = new Draft(this);
     copy.closesLists = true;
     return copy.build();
+  }
+
+  public Search unlessOutdatedBy(@Nullable NewFields fields) {
+    var copy = new Draft(this);
+    copy.outdatedBy = fields;
+    return copy.build();
+  }
+
+  /** Whether it was planned without a field of this mapping that it would have used. */
+  public boolean isOutdatedIn(Mapping mapping) {
+    return outdatedBy != null && !outdatedBy.in(mapping).isEmpty();
   }
 
   public Search refinedBy(@Nullable Refinement other) {
@@ -237,6 +253,7 @@ public record Search(
     @Nullable Refinement refinement;
     boolean sharesCount;
     boolean closesLists;
+    @Nullable NewFields outdatedBy;
 
     Draft(Search original) {
       query = original.query;
@@ -252,6 +269,7 @@ public record Search(
       refinement = original.refinement;
       sharesCount = original.sharesCount;
       closesLists = original.closesLists;
+      outdatedBy = original.outdatedBy;
     }
 
     Search build() {
@@ -268,7 +286,8 @@ public record Search(
           slice,
           refinement,
           sharesCount,
-          closesLists);
+          closesLists,
+          outdatedBy);
     }
   }
 }

@@ -62,7 +62,11 @@ public final class SearchWeight {
       case Query.Proximity near -> of(near.rule());
       case Query.Term term -> CLAUSE_BYTES + beyondShort(term.text());
       case Query.Regexp pattern -> CLAUSE_BYTES + beyondShort(pattern.pattern());
-      case Query.LaterFields later -> CLAUSE_BYTES + beyondShort(later.filter());
+      case Query.LaterFields later ->
+          CLAUSE_BYTES
+              + beyondShort(later.text().json())
+              + ofValues(later.fields().patterns())
+              + of(later.text().lookedUp());
       case Query.LaterTerms later ->
           CLAUSE_BYTES + ofValues(later.listed()) + (later.among() == null ? 0 : of(later.among()));
       case Query.Fuzzy _,

@@ -42,7 +42,8 @@ final class SideQueries {
         search.slice(),
         refinement == null ? null : refinement.withQueries(change),
         search.sharesCount(),
-        search.closesLists());
+        search.closesLists(),
+        search.outdatedBy());
   }
 
   private static Facet changed(Facet facet, UnaryOperator<Query> change) {

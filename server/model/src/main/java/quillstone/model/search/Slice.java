@@ -31,7 +31,14 @@ public record Slice(int id, int count, @Added(1) Query.@Nullable HashedIds ids) 
 
   /** One that has the same ids in any collection, whatever its number of shards. */
   public static Slice ofIds(int id, int count) {
-    return new Slice(0, 1, new Query.HashedIds(id, count));
+    return ofRuns(id, count, count);
+  }
+
+  /** The same, with the ids that a run has in a collection of so many shards. */
+  public static Slice ofRuns(int id, int count, int shards) {
+    var run = new Slice(id, count);
+    int first = run.start(id, shards);
+    return new Slice(0, 1, new Query.HashedIds(first, run.start(id + 1, shards) - first, shards));
   }
 
   /** One of so many runs of its shards. */
@@ -48,8 +55,10 @@ public record Slice(int id, int count, @Added(1) Query.@Nullable HashedIds ids) 
     }
     // An id's shard is a remainder of the same hash, so the two agree modulo a common divisor.
     int common = BigInteger.valueOf(shards).gcd(BigInteger.valueOf(ids.divisor())).intValue();
-    int remainder = ids.remainder() % common;
-    int[] holders = collection.stream().filter(it -> (it - first) % common == remainder).toArray();
+    int[] holders =
+        collection.stream()
+            .filter(it -> Math.floorMod(it - first - ids.first(), common) < ids.remainders())
+            .toArray();
     return ShardSet.of(
         Arrays.copyOfRange(holders, start(id, holders.length), start(id + 1, holders.length)));
   }

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import quillstone.analysis.AnalysisDeadline;
 import quillstone.analysis.Rescans;
 import quillstone.api.index.Index;
+import quillstone.api.index.Indices;
 import quillstone.api.query.MappingChange;
+import quillstone.api.query.OpenNames;
 import quillstone.api.query.QueryParser;
 import quillstone.api.search.MappingUnions;
 import quillstone.http.ApiException;
@@ -26,6 +28,7 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
+import quillstone.model.search.NewFields;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Slice;
@@ -47,9 +50,13 @@ public final class Matches {
   /** About what a match takes while it is worked on, with an id of the usual length. */
   private static final int MATCH_BYTES = 512;
 
-  private record Reading(Mapping mapping, Query query, LateExclusions late) {
-    Reading(Mapping mapping, Query query) {
-      this(mapping, query, new LateExclusions(mapping, query));
+  private record Reading(
+      Mapping mapping, Query query, @Nullable NewFields outdating, LateExclusions late) {
+    static Reading of(Mapping mapping, Function<Mapping, Query> parse) {
+      var names = new OpenNames(/* shardsReadAgain= */ false);
+      Query query = names.during(() -> parse.apply(mapping));
+      return new Reading(
+          mapping, query, names.outdating(mapping), new LateExclusions(mapping, query));
     }
   }
 
@@ -60,8 +67,7 @@ public final class Matches {
   Matches(IndexBinding binding, Function<Mapping, Query> parse) {
     this.binding = binding;
     this.parse = parse;
-    Mapping first = binding.first().spec().mapping();
-    last = new Reading(first, parse.apply(first));
+    last = Reading.of(binding.first().spec().mapping(), parse);
   }
 
   /** Whatever filter its name has. */
@@ -248,11 +254,12 @@ public final class Matches {
   private Finding.Ranked search(Function<Query, Search> search, Retries retries) {
     while (true) {
       Index index = binding.current();
+      Reading reading = readingFor(index);
       Answer answer =
           index
               .searches()
               .search(
-                  search.apply(readingFor(index).query),
+                  search.apply(reading.query).unlessOutdatedBy(reading.outdating),
                   false,
                   System.nanoTime() + retries.leftNanos())
               .join();
@@ -280,6 +287,8 @@ public final class Matches {
         case Answer.Overloaded(String detail) -> retries.pause(ApiException.overloaded(detail));
         case Answer.Rejected(String reason) when reason.equals(Finding.Rejected.BUSY.reason()) ->
             retries.pause(ApiException.overloaded(reason));
+        case Answer.Rejected _ when answer.equals(Answer.Rejected.OUTDATED) ->
+            retries.pause(Indices.changed());
         case Answer.Rejected(String reason) -> throw ApiException.badRequest(reason);
       }
     }
@@ -310,7 +319,7 @@ public final class Matches {
     }
     try {
       if (new MappingChange(earlier.mapping, mapping).keeps(parse)) {
-        var reading = new Reading(mapping, parse.apply(mapping));
+        Reading reading = Reading.of(mapping, parse);
         last = reading;
         return reading;
       }

@@ -165,7 +165,7 @@ public final class QueryPlan {
       case Query.Regexp like -> termSet(like.field(), TermSetClause.expand(like, account), boost);
       case Query.Fuzzy like ->
           termSet(like.pattern().field(), TermSetClause.expand(like, account), boost);
-      case Query.LaterFields later -> laterFields(later, boost);
+      case Query.LaterFields later -> compile(later.in(collection.mapping()), boost);
       case Query.Range range -> range(range, boost);
       case Query.Ranges ranges -> ranges(ranges, boost);
       case Query.HashedIds some -> hashedIds(some, boost);
@@ -276,13 +276,6 @@ public final class QueryPlan {
     List<Clause> each =
         terms.texts().stream().map(text -> term(new Query.Term(terms.field(), text), 0)).toList();
     return new BooleanClause(List.of(), each, 1, List.of());
-  }
-
-  private Clause laterFields(Query.LaterFields later, float score) {
-    List<Clause> each = compileAll(later.in(collection.mapping()), 0);
-    return each.isEmpty()
-        ? Clause.none()
-        : constant(new BooleanClause(List.of(), each, 1, List.of()), score);
   }
 
   private static Clause constant(Clause unscored, float score) {

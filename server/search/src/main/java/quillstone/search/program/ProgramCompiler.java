@@ -80,7 +80,7 @@ public final class ProgramCompiler {
       case Query.ConstantScore constant -> constant(constant.query(), boost);
       case Query.Terms terms -> close(open(CONSTANT, boost), anyOf(terms));
       case Query.MatchNone _ -> nothing();
-      case Query.LaterFields later -> later.in(mapping).isEmpty() && nothing();
+      case Query.LaterFields later -> later.fields().in(mapping).isEmpty() && nothing();
       case Query.MatchAll _ -> close(open(EVERY, boost), true);
       case Query.Exists _,
           Query.Ids _,

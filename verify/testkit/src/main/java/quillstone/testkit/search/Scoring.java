@@ -65,8 +65,7 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
       case Query.Wildcard like -> constant(hasTerm(like.field(), like), boost);
       case Query.Regexp like -> constant(hasTerm(like.field(), like), boost);
       case Query.Fuzzy like -> constant(hasTerm(like.pattern().field(), like), boost);
-      case Query.LaterFields later ->
-          constant(later.in(mapping).stream().anyMatch(this::matches), boost);
+      case Query.LaterFields later -> score(later.in(mapping), boost);
       case Query.Ids(List<String> ids) -> constant(ids.contains(document.id()), boost);
       case Query.Exists(String field) -> constant(!document.field(field).values.isEmpty(), boost);
       case Query.MatchAll _ -> constant(true, boost);
