@@ -1,4 +1,4 @@
-# One long word under `porter_stem` makes its shard unsearchable (partly open)
+# One long word under `porter_stem` made its shard unsearchable
 
 **Found by** the stress tester, a model. Case: `one-long-word-under-porter-stem-makes-its-shard-unsearchable`.
 
@@ -8,8 +8,8 @@ Also `long-words-under-porter-stem-stop-other-puts`.
 
 **Cause.** Lucene's `PorterStemmer` calls itself once for each `y` of a run, at each letter.
 
-**Fix.** A stemmer refuses a new term with 1,000 `y`s in a row.
+**Fix.** A stemmer refuses a new term with 1,000 `y`s in a row, which a replica of 0.6 could not index. One that 0.6 has stored must keep its terms. So `ShallowPorter` cuts an even number of letters out of each long run, has Lucene stem the rest, and puts them back. A copy of the stemmer without the recursion would have had to be kept equal to Lucene's for ever.
 
-**Open.** Such a term that an earlier release has stored still overflows, since stored text must keep its terms. That needs a stemmer without the recursion.
+**Tests.** `LongValuesTest.aNewTermThatWouldOverflowTheStemmersStackIsRefused`, `ExpandingRequestsTest.aLongRunOfOneLetterDoesNotOverflowTheStemmersStack`, and `ShallowPorterTest`, which compares 20,000 words' terms with Lucene's.
 
-**Tests.** `LongValuesTest.aNewTermThatWouldOverflowTheStemmersStackIsRefused`, and for the rest `ExpandingRequestsTest.aLongRunOfOneLetterDoesNotOverflowTheStemmersStack`.
+**Cost.** Two more calls for each term under `porter_stem` or `stemmer`.

@@ -86,9 +86,11 @@ final class Languages {
   }
 
   static Part<TokenStream> stemmer(PartSettings settings, String language) {
+    if (language.equals("english") || language.equals("porter")) {
+      return ShallowPorter.part();
+    }
     String filter =
         switch (language) {
-          case "english", "porter" -> "porterStem";
           case "light_english", "kstem" -> "kStem";
           case "possessive_english" -> "englishPossessive";
           case "portuguese_rslp" -> "portugueseStem";

@@ -81,7 +81,7 @@ public final class Rescans {
             filter.wrap().apply(new LongTerms(in, term -> shift(term, budget)), budget));
   }
 
-  /** The same filter, where it may be Porter's stemmer. That recurses through a run of y's. */
+  /** The same filter, where it may be Porter's stemmer. A node of 0.6 overflows on a run of y's. */
   static Part<TokenStream> stemming(Part<TokenStream> filter) {
     return new Part<>(
         filter.kind(),

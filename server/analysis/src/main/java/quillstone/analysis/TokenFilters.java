@@ -95,7 +95,7 @@ final class TokenFilters {
       }
       case "apostrophe", "classic", "kstem", "remove_duplicates" ->
           ofLucene(Kind.LINEAR, type.replace("_", ""));
-      case "porter_stem" -> Rescans.stemming(ofLucene(Kind.LINEAR, "porterstem"));
+      case "porter_stem" -> Rescans.stemming(ShallowPorter.part());
       case "flatten_graph" -> ofLucene(Kind.STACKING, "flattenGraph");
       case "keyword_repeat" -> ofLucene(Kind.STACKING, "keywordRepeat");
       case "stop" -> {

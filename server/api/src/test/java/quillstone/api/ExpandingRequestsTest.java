@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.analysis.AnalyzerSpec;
 import quillstone.api.RawClient.Reply;
-import quillstone.testkit.KnownBug;
 
 /** Requests that are within each limit, and whose parts multiply. */
 class ExpandingRequestsTest {
@@ -86,7 +85,6 @@ class ExpandingRequestsTest {
   }
 
   @Test
-  @KnownBug("one-long-word-under-porter-stem-makes-its-shard-unsearchable")
   void aLongRunOfOneLetterDoesNotOverflowTheStemmersStack() throws IOException {
     String definition =
         "{\"type\":\"custom\",\"tokenizer\":{\"type\":\"keyword\"},\"filter\":{\"type\":\"porter_stem\"}}";
