@@ -90,6 +90,9 @@ final class SegmentCurve {
       }
     }
     if (!isScore(value)) {
+      if (curve instanceof ScoreCurve.Factor factor && factor.zeroIfUnscored()) {
+        return 0;
+      }
       throw new TooMuchWorkException(
           ("[field_value_factor] gives a match no score of 0 or more by [%s]:"
                   + " set [missing], choose another [modifier], or filter the function")

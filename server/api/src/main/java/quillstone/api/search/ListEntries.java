@@ -65,6 +65,10 @@ record ListEntries(SearchPlan plan) {
   private static Search among(Search search, List<String> ids) {
     Query listed = ids.isEmpty() ? new Query.MatchNone() : new Query.Ids(ids);
     Query query = new Query.Bool(List.of(search.query()), List.of(), List.of(listed), List.of(), 0);
-    return search.uncounted().matching(query).paged(null, Math.max(1, ids.size()));
+    return search
+        .uncounted()
+        .withForgivingScores()
+        .matching(query)
+        .paged(null, Math.max(1, ids.size()));
   }
 }

@@ -56,14 +56,18 @@ public record Rescoring(
     }
 
     default Part withQueries(UnaryOperator<Query> change) {
+      return changed(change, UnaryOperator.identity());
+    }
+
+    private Part changed(UnaryOperator<Query> queries, UnaryOperator<ScoreCurve> curves) {
       return switch (this) {
-        case Plain(Query query) -> new Plain(change.apply(query));
+        case Plain(Query query) -> new Plain(queries.apply(query));
         case Joined(Query query, List<Part> parts, float tieBreaker) ->
             new Joined(
-                change.apply(query),
-                parts.stream().map(part -> part.withQueries(change)).toList(),
+                queries.apply(query),
+                parts.stream().map(part -> part.changed(queries, curves)).toList(),
                 tieBreaker);
-        case Changed(Rescoring functions) -> new Changed(functions.withQueries(change));
+        case Changed(Rescoring functions) -> new Changed(functions.changed(queries, curves));
       };
     }
   }
@@ -152,17 +156,29 @@ public record Rescoring(
   }
 
   Rescoring withQueries(UnaryOperator<Query> change) {
+    return changed(change, UnaryOperator.identity());
+  }
+
+  /** The same, but no document fails the search: see {@link ScoreCurve.Factor#forgiving}. */
+  Rescoring forgiving() {
+    return changed(
+        UnaryOperator.identity(),
+        curve -> curve instanceof ScoreCurve.Factor factor ? factor.forgiving() : curve);
+  }
+
+  private Rescoring changed(UnaryOperator<Query> queries, UnaryOperator<ScoreCurve> curves) {
     var changed = new ArrayList<>(functions);
     changed.replaceAll(
         each ->
-            each.filter == null
-                ? each
-                : new ScoreFunction(change.apply(each.filter), each.weight, each.curve));
+            new ScoreFunction(
+                each.filter == null ? null : queries.apply(each.filter),
+                each.weight,
+                each.curve == null ? null : curves.apply(each.curve)));
     return new Rescoring(
         changed,
         scoreMode,
         boostMode,
         maxBoost,
-        scored == null ? null : scored.withQueries(change));
+        scored == null ? null : scored.changed(queries, curves));
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import org.apache.lucene.util.StringHelper;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -22,8 +23,22 @@ public sealed interface ScoreCurve {
    * @param missing stands for the number of a document that has none, or is NaN
    */
   @Tag(1)
-  record Factor(String field, float factor, Modifier modifier, double missing)
+  record Factor(
+      String field,
+      float factor,
+      Modifier modifier,
+      double missing,
+      @Added(1) boolean zeroIfUnscored)
       implements ScoreCurve {
+    public Factor(String field, float factor, Modifier modifier, double missing) {
+      this(field, factor, modifier, missing, false);
+    }
+
+    /** The same, which gives 0 to a document that would fail the search for want of a score. */
+    Factor forgiving() {
+      return new Factor(field, factor, modifier, missing, true);
+    }
+
     @Override
     public double at(double number) {
       return Math.min(modified(number * factor), Float.MAX_VALUE);

@@ -141,6 +141,14 @@ public record Search(
     return copy.build();
   }
 
+  /** The same for documents that are chosen already, so that a function may give any of them 0. */
+  public Search withForgivingScores() {
+    Rescoring rescoring = rescoring();
+    return rescoring == null
+        ? this
+        : refinedBy(new Refinement(postFilter(), collapse(), rescoring.forgiving()));
+  }
+
   public Search sharingCount(boolean shared) {
     var copy = new Draft(this);
     copy.sharesCount = shared;

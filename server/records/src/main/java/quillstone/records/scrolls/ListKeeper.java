@@ -98,8 +98,7 @@ public final class ListKeeper {
               disk.space()
                   .thenComposeAsync(space -> keep(fileOf(token, number), piece, space), loop)
                   .thenApply(_ -> List.of()));
-      case Ask.Read(long call, long token, int first, int count) ->
-          reply(from, call, read(token, first, count));
+      case Ask.Read read -> read(from, read);
       case Ask.Drop(long token) -> drop(nameOf(token));
     }
   }
@@ -129,10 +128,27 @@ public final class ListKeeper {
     return written;
   }
 
-  private CompletableFuture<List<String>> read(long token, int from, int count) {
-    var _ = use(nameOf(token));
-    return disk.read(fileOf(token, from / ScrollLists.PIECE_IDS), 0, Integer.MAX_VALUE)
-        .thenApply(content -> FORMAT.decode(content).ids(from % ScrollLists.PIECE_IDS, count));
+  /** A disk that fails has not lost the list, so the coordinator is left to ask again. */
+  private void read(NodeId from, Ask.Read ask) {
+    Kept list = use(nameOf(ask.token()));
+    String file = fileOf(ask.token(), ask.from() / ScrollLists.PIECE_IDS);
+    CompletableFuture<Void> written = list == null ? null : list.files.get(file);
+    CompletableFuture<byte[]> content = disk.read(file, 0, Integer.MAX_VALUE);
+    Runnable answer =
+        () ->
+            reply(
+                from,
+                ask.call(),
+                content.thenApply(
+                    it -> FORMAT.decode(it).ids(ask.from() % ScrollLists.PIECE_IDS, ask.count())));
+    loop.when(
+        content,
+        _ -> answer.run(),
+        _ -> {
+          if (written == null || written.isCompletedExceptionally()) {
+            answer.run();
+          }
+        });
   }
 
   private void note(String file, long fileBytes, CompletableFuture<Void> written) {

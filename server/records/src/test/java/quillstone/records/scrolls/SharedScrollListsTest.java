@@ -6,6 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.api.search.ScrollLists.PIECE_IDS;
 
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +26,7 @@ import quillstone.http.ApiException;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.runtime.Disk;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
 
@@ -40,6 +44,7 @@ class SharedScrollListsTest {
   private Boot coordinator;
   private ScrollLists lists;
   private int closes;
+  private boolean failsReads;
   private long tokens;
   private long maxBytes = 1 << 20;
 
@@ -103,6 +108,18 @@ class SharedScrollListsTest {
   }
 
   @Test
+  void aListThatNoKeeperCanReadForNowIsNotLost() {
+    start(1);
+    Handle list = world.await(keep(IDS));
+    world.runFor(SECONDS.toNanos(5));
+
+    failsReads = true;
+    assertThat(statusOfRead(list)).isEqualTo(503);
+    failsReads = false;
+    assertThat(statusOfRead(list)).isEqualTo(200);
+  }
+
+  @Test
   void aFullKeeperGivesUpOnlyListsThatAreNotInUse() {
     maxBytes = 32 << 10;
     start(1);
@@ -128,7 +145,16 @@ class SharedScrollListsTest {
 
   private void startKeeper(String name) {
     Boot boot = world.machine(name).start();
-    ListKeeper.start(boot.loop(), boot.network(), boot.disk(), maxBytes);
+    InvocationHandler faulty =
+        (_, method, arguments) ->
+            failsReads && method.getName().equals("read")
+                ? CompletableFuture.failedFuture(new IOException("input/output error"))
+                : method.invoke(boot.disk(), arguments);
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, faulty);
+    ListKeeper.start(boot.loop(), boot.network(), disk, maxBytes);
   }
 
   private void startCoordinator() {
