@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
@@ -149,6 +150,43 @@ class PagesTest {
     }
 
     assertThat(String.join("", seen)).isEqualTo(order.equals("asc") ? "abxy" : "baxy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{'cited': -1}"})
+  void aScrollGivesADocumentThatItsFunctionCanNoLongerScore(String edited) {
+    String index = "cited-" + edited.length();
+    calls.ok("PUT /" + index, "");
+    for (int id = 0; id < 3; id++) {
+      calls.ok("PUT /%s/_doc/%d".formatted(index, id), "{'cited': %d}".formatted(9 - id));
+    }
+    String search =
+        "{'size': 2, 'query': {'function_score': {'field_value_factor': {'field': 'cited'}}}}";
+    JsonNode first = calls.ok("POST /" + index + "/_search?scroll=1m", search);
+    calls.ok("PUT /" + index + "/_doc/2", edited);
+
+    JsonNode second = pageAfter(first);
+
+    assertThat(second.at("/hits/hits").findValuesAsText("_id")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"match_phrase", "match_phrase_prefix"})
+  void aSloppyPhraseNeedsAWordAsOftenAsItHasIt(String type) {
+    calls.ok(
+        "PUT /" + type,
+        """
+        {'settings': {'analysis': {'analyzer': {'both': {'tokenizer': 'standard',
+           'filter': ['keyword_repeat', 'porter_stem', 'remove_duplicates']}}}},
+         'mappings': {'properties': {'body': {'type': 'text', 'analyzer': 'both'}}}}""");
+    calls.ok("PUT /" + type + "/_doc/twice", "{'body': 'damages upon heavy damage'}");
+    calls.ok("PUT /" + type + "/_doc/once", "{'body': 'damages upon appeal'}");
+    String search = "{'query': {'%s': {'body': {'query': '%s', 'slop': 3}}}}";
+
+    assertThat(List.of("damages upon damages", "damage damages upon", "damaged damages upon"))
+        .allSatisfy(
+            text ->
+                assertThat(calls.ids(type, search.formatted(type, text))).containsExactly("twice"));
   }
 
   @Test

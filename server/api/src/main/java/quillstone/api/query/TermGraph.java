@@ -158,6 +158,20 @@ final class TermGraph {
     return combinations * length > fewTerms;
   }
 
+  /** Whether they are a row of choices, of which one has a term that another part has too. */
+  static boolean repeatsAChoice(List<Token> tokens) {
+    var firstParts = new HashMap<String, List<Token>>();
+    for (List<Token> part : parts(tokens)) {
+      for (String term : part.stream().map(Token::term).distinct().toList()) {
+        List<Token> earlier = firstParts.putIfAbsent(term, part);
+        if (earlier != null && earlier.size() + part.size() > 2) {
+          return isRowOfManyChoices(tokens, 1, 0);
+        }
+      }
+    }
+    return false;
+  }
+
   /** Whether any reading of a part has several words. */
   static boolean isLong(List<Token> part) {
     return part.getLast().position() > part.getFirst().position();

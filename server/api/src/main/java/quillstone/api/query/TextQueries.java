@@ -99,9 +99,17 @@ final class TextQueries {
           ? ProximityRules.intervals(field, row)
           : ProximityRules.sloppy(field, row, slop);
     }
-    return tokens.isEmpty()
-        ? null
-        : bestOf(tokens, reading -> ending.apply(reading.phrase(field.name(), slop)));
+    if (tokens.isEmpty()) {
+      return null;
+    }
+    Query readings = bestOf(tokens, reading -> ending.apply(reading.phrase(field.name(), slop)));
+    if (slop == 0 || !Readings.hasThird(field) || !TermGraph.repeatsAChoice(tokens)) {
+      return readings;
+    }
+    // A reading with two forms of a word would let one word of the text stand for both.
+    Query apart = ProximityRules.sloppy(field, rowOfChoices(field, tokens, ending), slop);
+    var both = new Query.Bool(List.of(readings), List.of(), List.of(apart), List.of(), 0);
+    return new Query.DisMax(List.of(both), 0);
   }
 
   /** A phrase for each reading would multiply all choices. Here they only add up. */

@@ -2,9 +2,12 @@ package quillstone.search.proximity;
 
 import static quillstone.search.proximity.WordPositions.NONE;
 
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import quillstone.model.search.ProximityRule;
 import quillstone.model.search.ProximityRule.AnyOf;
 import quillstone.model.search.ProximityRule.Near;
@@ -26,15 +29,21 @@ final class PhraseFinder extends RuleFinder {
    * All that the rest of a reading depends on.
    *
    * @param place of its next word
-   * @param taken by the number of a repeated word, its last position, unless that is before then
+   * @param taken the positions that its {@link #rivals} have, but for those before then
    */
-  private record Progress(int place, Map<Integer, Integer> taken) {}
+  private record Progress(int place, Set<Integer> taken) {}
 
   /** The positions that its words have so far. */
   private record Reach(int first, int last) {}
 
   private final Near phrase;
-  private final int[] mentions;
+
+  /**
+   * The words that may not share a position: any that is repeated, and those that it is a choice
+   * among. One word of a text may be indexed as several of them.
+   */
+  private final BitSet rivals = new BitSet();
+
   private final Extents found;
 
   /** Matches do not overlap, so no word is taken before this. */
@@ -49,15 +58,24 @@ final class PhraseFinder extends RuleFinder {
     super(new RuleShape(query), account);
     phrase = (Near) query.rule();
     found = new Extents(account);
-    mentions = new int[shape().words().size()];
-    countMentions(phrase);
+    int[] mentions = new int[shape().words().size()];
+    numbersIn(phrase).forEach(number -> mentions[number]++);
+    noteRivals(phrase, mentions);
   }
 
-  private void countMentions(ProximityRule rule) {
-    if (rule instanceof Word(Query terms)) {
-      mentions[shape().numberOf(terms)]++;
+  private void noteRivals(ProximityRule rule, int[] mentions) {
+    if (!(rule instanceof Word || rule instanceof AnyOf)) {
+      ProximityRule.partsOf(rule).forEach(part -> noteRivals(part, mentions));
+    } else if (numbersIn(rule).anyMatch(number -> mentions[number] > 1)) {
+      numbersIn(rule).forEach(rivals::set);
     }
-    ProximityRule.partsOf(rule).forEach(this::countMentions);
+  }
+
+  /** One for each mention of a word. */
+  private IntStream numbersIn(ProximityRule rule) {
+    return rule instanceof Word(Query terms)
+        ? IntStream.of(shape().numberOf(terms))
+        : ProximityRule.partsOf(rule).stream().flatMapToInt(this::numbersIn);
   }
 
   @Override
@@ -67,7 +85,7 @@ final class PhraseFinder extends RuleFinder {
     int start = -phrase.maxGaps();
     while (true) {
       shift = NONE;
-      var ends = follow(phrase, Map.of(new Progress(start, Map.of()), new Reach(NONE, -1)));
+      var ends = follow(phrase, Map.of(new Progress(start, Set.of()), new Reach(NONE, -1)));
       account.refund(chargedBytes);
       chargedBytes = 0;
       if (!ends.isEmpty()) {
@@ -114,8 +132,10 @@ final class PhraseFinder extends RuleFinder {
     before.forEach(
         (progress, reach) -> {
           account.poll(1 + progress.taken.size());
-          int free = Math.max(from, progress.taken.getOrDefault(number, -1) + 1);
-          int position = word(number).firstFrom(Math.max(free, progress.place));
+          int position = word(number).firstFrom(Math.max(from, progress.place));
+          while (rivals.get(number) && progress.taken.contains(position)) {
+            position = word(number).firstFrom(position + 1);
+          }
           int latest = progress.place + phrase.maxGaps();
           if (position <= latest) {
             after.putIfAbsent(
@@ -129,11 +149,11 @@ final class PhraseFinder extends RuleFinder {
   }
 
   private Progress took(Progress before, int number, int position) {
-    var taken = new HashMap<>(before.taken);
-    if (mentions[number] > 1) {
-      taken.put(number, position);
+    var taken = new HashSet<>(before.taken);
+    if (rivals.get(number)) {
+      taken.add(position);
     }
-    taken.values().removeIf(each -> each <= before.place);
+    taken.removeIf(each -> each <= before.place);
     long bytes = PROGRESS_BYTES + (long) ENTRY_BYTES * taken.size();
     account.charge(bytes);
     chargedBytes += bytes;
