@@ -4,4 +4,8 @@
 
 **Cause.** Stack samples showed binding, and not matching. A write buffer builds a term's postings at each look-up, and the phrase looked up its one word 60 times: 4 million positions each, with no poll between. Each of eight overruns was noticed only after that.
 
-**Fix.** `PhraseTerms` looks up each distinct word once. The test, unchanged, takes 0.13 to 0.24 s. A phrase of many different words that are all that frequent in a buffer still binds without a poll.
+**Fix.** `PhraseTerms` looks up each distinct word once. The test, unchanged, takes 0.13 to 0.24 s.
+
+**Many different words** still bound without a poll, in a phrase, a Boolean query, a wildcard or a proximity rule. A look-up now says how much it has copied (`Postings.lookUpWork`), and each of those counts that towards its next poll. `BufferBindingTest` shows it. Segments and ordinary buffers copy nothing, so they poll as before.
+
+The first search of a load's buffer still inverts it in one step, at some 10 ns a word, on behalf of all later ones.

@@ -22,6 +22,7 @@ final class GrowingPostings extends ListPostings {
   private final int[] page;
   private final int start;
   private final int[] repeats;
+  private int lookUpWork;
 
   GrowingPostings(int[] page, int start, int size, int maxImpact, int[] repeats) {
     super(size, maxImpact);
@@ -60,6 +61,11 @@ final class GrowingPostings extends ListPostings {
       start += frequency;
     }
     return whole(list, repeats);
+  }
+
+  @Override
+  public int lookUpWork() {
+    return lookUpWork;
   }
 
   @Override
@@ -129,7 +135,9 @@ final class GrowingPostings extends ListPostings {
     for (int i = 0; i < list.length; i += STRIDE) {
       maxImpact = Math.max(maxImpact, impactOf(list[i]));
     }
-    return new GrowingPostings(list, 0, list.length / STRIDE, maxImpact, repeats);
+    var built = new GrowingPostings(list, 0, list.length / STRIDE, maxImpact, repeats);
+    built.lookUpWork = list.length + repeats.length;
+    return built;
   }
 
   private static int slot(int rank) {

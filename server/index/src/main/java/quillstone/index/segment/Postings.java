@@ -22,6 +22,11 @@ public abstract class Postings implements Occurrences {
     return null;
   }
 
+  /** About how many numbers its look-up has copied. Only that of a load's buffer copies any. */
+  public int lookUpWork() {
+    return 0;
+  }
+
   /** Asks for itself to be loaded, if it is short. */
   public void prefetch(Prefetcher prefetcher) {}
 

@@ -9,6 +9,7 @@ import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.HashedTerm;
 import quillstone.index.segment.Postings;
 import quillstone.model.search.Query;
+import quillstone.search.account.SearchAccount;
 
 /**
  * A phrase in the form that segments are asked about.
@@ -37,14 +38,15 @@ record PhraseTerms(List<HashedTerm> terms, int[] offsets, int[] originals, int s
   }
 
   /** Each word's postings, or null if one has none. */
-  Postings @Nullable [] postings(FieldIndex field) {
+  Postings @Nullable [] postings(FieldIndex field, SearchAccount account) {
     var postings = new Postings[terms.size()];
     for (int i = 0; i < postings.length; i++) {
-      // A write buffer builds them at each call, in a step that no search can stop.
+      // A write buffer builds them at each call.
       Postings found = originals[i] < i ? postings[originals[i]] : field.postings(terms.get(i));
       if (found == null) {
         return null;
       }
+      account.poll(originals[i] < i ? 0 : found.lookUpWork());
       postings[i] = found;
     }
     return postings;

@@ -197,9 +197,11 @@ public final class QueryPlan {
       @Override
       @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
         Postings postings = field.postings(text);
-        return postings == null
-            ? null
-            : TermMatcher.of(space, postings, new Bm25(weight, field), keyword);
+        if (postings == null) {
+          return null;
+        }
+        account.poll(postings.lookUpWork());
+        return TermMatcher.of(space, postings, new Bm25(weight, field), keyword);
       }
     };
   }
@@ -222,7 +224,7 @@ public final class QueryPlan {
     return new LeafClause.OnField(known.number, weight.weight()) {
       @Override
       @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
-        Postings[] words = phrase.postings(field);
+        Postings[] words = phrase.postings(field, account);
         if (words == null) {
           return null;
         }

@@ -37,6 +37,7 @@ final class RuleWord implements Consumer<Postings> {
   @Override
   public void accept(Postings term) {
     space.chargeMatchers(TERM_BYTES);
+    space.account.poll(term.lookUpWork());
     terms.add(term);
     readers.add(null);
     size += term.size();

@@ -232,7 +232,7 @@ final class TermSetClause extends LeafClause.OnField {
         space.chargeSet(scope);
         set = new DocWindow(scope.from(), scope.to());
       }
-      space.account.poll(term.size());
+      space.account.poll((long) term.size() + term.lookUpWork());
       if (scope.isSparse()
           && !PassChooser.readsAcrossGaps(term.size(), term.size() / 4, scope.ranges.length / 2)) {
         addRanges(term, set);
