@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.search.Query;
+import quillstone.model.search.Fetch;
 import quillstone.model.search.Search;
 import quillstone.model.search.SearchWeight;
 import quillstone.model.search.Task;
@@ -47,7 +47,7 @@ public final class RankingMemory {
   /** A node in several copysets ranks a query once for each. */
   private static final int MAX_RANKINGS_OF_A_QUERY = KEPT_ONE_IN;
 
-  private static final Codec<Query> QUERY = Codec.of(Query.class);
+  private static final Codec<Search> SEARCH = Codec.of(Search.class);
   private static final ThreadLocal<MessageDigest> DIGESTS =
       ThreadLocal.withInitial(RankingMemory::sha256);
 
@@ -125,12 +125,14 @@ public final class RankingMemory {
     return found != null && found.check() == check ? found : null;
   }
 
-  /** The filter of an API key is a clause of the query. Nobody can make two queries collide. */
+  /**
+   * Of all but the text that it fetches, so that no new component can share a ranking unseen. The
+   * filter of an API key is a clause of the query. Nobody can make two searches collide.
+   */
   private static ByteBuffer digestOf(long store, Search search) {
     var out = new WireWriter();
     out.number(store);
-    out.number(search.limit());
-    QUERY.write(out, search.query());
+    SEARCH.write(out, search.forShards(search.query(), Fetch.NOTHING));
     MessageDigest digest = DIGESTS.get();
     digest.update(out.asBuffer());
     return ByteBuffer.wrap(digest.digest());

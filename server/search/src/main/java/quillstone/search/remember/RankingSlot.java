@@ -16,7 +16,7 @@ public final class RankingSlot {
   private final long key;
   private final long check;
   private final int[] factors;
-  private final @Nullable RememberedRanking found;
+  final @Nullable RememberedRanking found;
 
   RankingSlot(
       RankingMemory memory,
