@@ -6,7 +6,7 @@
 
 **Cause.** A document is indexed by the mapping that it was written under. Its version has the count of those fields, but no search can read that.
 
-**Fix for jobs.** A missing value can widen a query only under an odd number of `must_not`s. `LateExclusions` takes those fields from the parsed query, with the alias's filter. If a match is older than one of them, the job reads its source, and passes over it if that field would now get more values, or one that does not fit. It does not work out whether the value would exclude it, so `"held": false` is passed over too.
+**Fix for jobs.** A missing value can widen a query only under an odd number of `must_not`s. `LateExclusions` takes those fields from the parsed query, with the alias's filter. If a match is older than one of them, the job reads its source, and passes over it if that field would now get more values, or one that does not fit. At first that passed over `"held": false` too. Now such a source is indexed in memory by today's mapping, and the job goes on with it if it still matches (`AliasFiltersTest.aJobActsOnAnEarlierDocumentThatItsLateValueDoesNotExclude`).
 A removal goes on with the other matches, and a reindex stops, so that its copy is not ready. Both end with a 400.
 `_update_by_query` is exempt. It changes no source, it is the remedy, and `must_not exists` is the usual way to find the documents that need it.
 

@@ -38,6 +38,7 @@ final class LateExclusions {
   }
 
   private final Mapping mapping;
+  private final Query query;
 
   /**
    * For each field by which the query excludes, how many fields had been added once the mapping had
@@ -50,6 +51,7 @@ final class LateExclusions {
 
   LateExclusions(Mapping mapping, Query query) {
     this.mapping = mapping;
+    this.query = query;
     Set<String> names = Exclusions.of(query);
     for (Field field : mapping.fields()) {
       int since = names.contains(field.name()) ? completeSince(field) : 0;
@@ -79,7 +81,7 @@ final class LateExclusions {
   @Nullable ApiException refusalOf(Change match) {
     try {
       String field = suspects(match) ? unindexedIn(match) : null;
-      return field == null
+      return field == null || Matches.includes(query, match, mapping)
           ? null
           : refusal(match, "has a value that [%s] lacks".formatted(field), "run");
     } catch (InvalidValueException _) {

@@ -183,11 +183,14 @@ public final class Matches {
   /** Whether this very version matches, by its own source, and as an index would have it. */
   boolean includes(Change put) {
     Reading reading = readingFor(binding.current());
+    return includes(reading.query, put, reading.mapping.asOf(put.version().fields()));
+  }
+
+  /** Whether the query would find it, if it were indexed by this mapping. */
+  static boolean includes(Query query, Change put, Mapping mapping) {
     var source = new LinkedHashMap<>(Map.of(put.key().id(), put.body()));
     try (var account = SearchAccount.alone()) {
-      return !new HeldDocuments(reading.mapping.asOf(put.version().fields()), source, account)
-          .matches(reading.query, account)
-          .isEmpty();
+      return !new HeldDocuments(mapping, source, account).matches(query, account).isEmpty();
     }
   }
 
