@@ -1,15 +1,21 @@
-# One saved search that no longer fits stopped all alerts
+# A saved search that no longer fitted stopped all alerts, and then its own
 
-**Fixed** before any release had it. Save a `query_string` of 100 short prefixes and no `fields`, in an index with two fields. Add two text fields. The search now has over 256 prefixes, so every `percolate` that tried it got a 400. In a dynamic index any put can add those fields. A search that needed too much heap for one document did the same.
+**Found by** a tester, a model. A reviewer, a model, listed the first fix as a weakened promise.
+
+**How it showed.** Save a `query_string` of 100 short prefixes and no `fields`, in an index with two fields. Add two text fields. The search now had over 256 prefixes, so every `percolate` that tried it got a 400. In 0.6 it gave no alert instead, in an answer that was not partial. A new field of numbers that fitted its pattern did the same.
 
 | what to do with such a search | against it |
 | --- | --- |
 | Refuse the new fields | It takes reading every saved search at each new field, and one reader could block a load. |
-| Lift the limits for it | They bound a coordinator's work. |
 | Give it as a hit with no slots | A stock program would send its reader a false alert. |
-| Call the answer partial | That is an error by default, and a client that tries again never gets another. |
-| **Chosen:** name it in `_shards.failures`, count its shard in `_shards.failed`, and give the other hits | A program that looks at neither misses that one reader's alerts. |
+| Only name it in `_shards.failures`, as 0.6 did | Its reader gets no alerts, through no fault of theirs. |
+| Read every search by only the documents' fields | Whether a stop word drops out depends on all the fields. |
+| **Chosen:** read one that fails again, by the fields that the documents have and one of each other kind, without the limits of a search | It may come to 65,536 clauses, within the request's deadline. |
 
-A client that has forbidden partial answers, or whose `filter_path` may drop both fields, at first missed such an alert with no sign of it. It gets the 400 instead.
+In that reading, a field that cannot hold the search's value matches nothing. The search was checked against all earlier fields when it was saved.
 
-Only candidates are reported, so an alias's filter hides these as it does hits. `AliasFiltersTest.aSavedSearchThatNewFieldsPushPastALimitIsNamedAndStopsNoOther`.
+One that still fails stops no other. The answer is a 200 with `coverage.partial`, since an error would come at every try, and health names the search (`FailingSearches`). A client that has forbidden partial answers gets the 400. Only candidates are reported, so an alias's filter hides these as it does hits.
+
+**Tests.** `PercolationTest.aSavedSearchStillRunsOnceItsIndexHasManyMoreFields`, `AliasFiltersTest.aSavedSearchThatCannotRunIsNamedAndStopsNoOther`.
+
+**Cost.** Such a search is parsed twice for each request that it may match.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import quillstone.api.mapping.PutValidator;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
@@ -83,14 +85,18 @@ class PercolationTest {
               "");
           finds.remove(id);
         } else {
-          Reply put =
-              alerts.call(
-                  "PUT /archive/_doc/" + id,
-                  "{'owner': 'o%d', 'query': %s}".formatted(id % 3, query));
+          String source = "{'owner': 'o%d', 'query': %s}".formatted(id % 3, query);
+          Reply put = alerts.call("PUT /archive/_doc/" + id, source);
           if (put.status() == 400) {
-            assertThat(put.reason()).as(query).contains("indexes no word");
+            assertThat(put.reason() + " in " + query)
+                .containsPattern(
+                    "looks for \\[((the|of) ?)+], of which \\S+ indexes no word"
+                        + "|rule of \\[intervals] of which \\S+ indexes no word in .*'(the|of) (the|of)', 'max_gaps'");
             assertThat(query).containsAnyOf("must_not", " -the'", " -of'");
-          } else if (put.status() != 410) {
+          }
+          if (put.status() == 400
+              ? storeAsAnEarlierReleaseDid(alerts, id, source)
+              : put.status() != 410) {
             finds.put(id, plain.hits(query));
           }
         }
@@ -137,6 +143,50 @@ class PercolationTest {
         }
         assertThat(shown).as("%s", documents.subList(from, to)).isEqualTo(expected);
       }
+    }
+  }
+
+  private static boolean storeAsAnEarlierReleaseDid(MappedIndex alerts, int id, String source) {
+    var put = new Write(Action.PUT, "" + id, 0, source.replace('\'', '"').getBytes(UTF_8));
+    return alerts.archive.write(List.of(put), 0).join().getFirst() instanceof Outcome.Written;
+  }
+
+  /** Each would have been saved while the index had only the field {@code f0}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query_string': {'query': '%s lea*'}}",
+        "{'simple_query_string': {'query': '%s lease~1'}}",
+        "{'multi_match': {'query': '%s lease', '_name': 'named'}}",
+        "{'multi_match': {'query': 'lease', 'fields': 'f*'}}",
+        "{'multi_match': {'query': 'a lease', 'type': 'phrase', 'fields': 'f*'}}",
+        "{'bool': {'must_not': {'multi_match': {'query': '%s rent', 'fields': 'f*'}}}}"
+      })
+  void aSavedSearchStillRunsOnceItsIndexHasManyMoreFields(String query) throws IOException {
+    String fields =
+        IntStream.range(0, 800)
+            .mapToObj("'f%d': {'type': 'text'}"::formatted)
+            .collect(joining(","));
+    String filled = IntStream.range(2, 60).mapToObj("'f%d': 'x'"::formatted).collect(joining(","));
+    String words = IntStream.range(0, 100).mapToObj("w%d*"::formatted).collect(joining(" "));
+    try (var alerts =
+        MappedIndex.of(
+            """
+            {'mappings': {'properties': {'query': {'type': 'percolator'}, %s, 'fn': {'type': 'long'},
+              'fd': {'type': 'text', 'index_options': 'docs'}}}}"""
+                .formatted(fields))) {
+      storeAsAnEarlierReleaseDid(alerts, 1, "{'query': " + query.replace("%s", words) + "}");
+
+      Reply reply =
+          alerts.call(
+              "POST /archive/_search?timeout=60s",
+              """
+              {'query': {'percolate': {'field': 'query', 'documents':
+                [{'f1': 'rent', 'fn': 1}, {'f700': 'a lease', 'fd': 'x', %s}]}}}"""
+                  .formatted(filled));
+
+      assertThat(ok(reply).at("/hits/hits/0/fields/_percolator_document_slot")).hasToString("[1]");
+      assertThat(reply.at("/_shards/failed").asInt()).isZero();
     }
   }
 

@@ -171,6 +171,7 @@ final class CoordinatorRole {
     var unheard =
         new UnheardReindexes(inquiries, () -> undrainedCoordinatorsIn(controllers.state()));
     controllers.watch(writes, _ -> indices.review());
+    controllers.reportProblemsFrom(indices.failingSearches()::problems);
     var swaps = new Swaps(collections, indices, listings, unheard);
     var status = new StatusView(controllers, collection);
     var stats = new IndexStatsReader(status, usages);

@@ -2,7 +2,6 @@ package quillstone.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import quillstone.model.search.WordPattern;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +16,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.QueryDraft;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
+import quillstone.model.search.WordPattern;
 
 /**
  * A node of 0.6 cannot tell that a search lacks a field or a term of the snapshot that it ranks. So

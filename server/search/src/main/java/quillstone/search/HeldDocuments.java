@@ -12,9 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import quillstone.index.analysis.AnalysisMeter;
 import quillstone.index.analysis.AnalyzedDocument;
 import quillstone.index.analysis.DocumentAnalyzer;
@@ -79,6 +82,7 @@ public final class HeldDocuments {
   private final List<AnalyzedDocument> analyzed = new ArrayList<>();
   private final SegmentView view;
   private final Map<String, List<Query.Term>> termsByField = new HashMap<>();
+  private @Nullable Set<Mapping.Field> filled;
 
   /** The sources, by id, must be valid. The account is charged for as long as this is held. */
   public HeldDocuments(
@@ -108,6 +112,19 @@ public final class HeldDocuments {
     return analyzed;
   }
 
+  /** Those in which any of them has a value. */
+  public Set<Mapping.Field> filledFields() {
+    if (filled == null) {
+      List<Mapping.Field> fields = collection.mapping().fields();
+      filled =
+          IntStream.range(0, fields.size())
+              .filter(number -> analyzed.stream().anyMatch(each -> each.field(number) != null))
+              .mapToObj(fields::get)
+              .collect(Collectors.toSet());
+    }
+    return filled;
+  }
+
   /** The places of those that the query matches, each as if it were the only one. */
   public BitSet matches(Query query, SearchAccount account) {
     if (DraftResolver.draftsOf(query).isEmpty()) {
@@ -122,12 +139,15 @@ public final class HeldDocuments {
     // One document's terms may have pushed another's out of a pattern.
     var found = new BitSet();
     for (int place = 0; place < held.size(); place++) {
-      found.set(place, run(resolvedFor(place, query, account), account).get(place));
+      Query only = new Query.Ids(List.of(new String(held.get(place).id, UTF_8)));
+      List<Query> both = List.of(only, resolvedFor(place, query, account));
+      found.or(run(new Query.Bool(List.of(), List.of(), both, List.of(), 0), account));
     }
     return found;
   }
 
   private BitSet run(Query resolved, SearchAccount account) {
+    long heldBefore = account.heldBytes();
     var plan =
         new QueryPlan(
             collection,
@@ -140,6 +160,7 @@ public final class HeldDocuments {
     for (var search = new SegmentSearch(plan, view, ONLY_SHARD); search.nextWindow(); ) {
       search.retainMatches().forEach(found::set);
     }
+    account.refund(account.heldBytes() - heldBefore);
     return found;
   }
 
@@ -154,8 +175,12 @@ public final class HeldDocuments {
                         ? it
                         : it.of(it.field(), resolvedFor(place, it.query(), account)))
             .toList();
-    return new Highlighter(collection.mapping(), resolvedFor(place, query, account), plain, account)
-        .snippets(held.get(place).body);
+    long heldBefore = account.heldBytes();
+    Map<String, List<String>> snippets =
+        new Highlighter(collection.mapping(), resolvedFor(place, query, account), plain, account)
+            .snippets(held.get(place).body);
+    account.refund(account.heldBytes() - heldBefore);
+    return snippets;
   }
 
   private Query resolvedFor(int place, Query query, SearchAccount account) {

@@ -2,6 +2,7 @@ package quillstone.system;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -253,6 +255,17 @@ class AliasFiltersTest {
   }
 
   @Test
+  void aJobActsOnAnEarlierDocumentThatItsLateValueDoesNotExclude() {
+    calls.ok("PUT /late-false", "{'mappings': {'dynamic': false}}");
+    calls.ok("PUT /late-false/_doc/free", "{'held': false}");
+    calls.ok("PUT /late-false/_mapping", "{'properties': {'held': {'type': 'boolean'}}}");
+    String job = "POST /late-false/_delete_by_query?q=-held:true";
+
+    assertThat(calls.ok(job + "&dry_run=true", "").path("total").asInt()).isOne();
+    assertThat(calls.ok(job, "").path("deleted").asInt()).isOne();
+  }
+
+  @Test
   void aDryRunLooksAtEveryMatchForSuchAField() {
     calls.ok("PUT /many-late", "{'mappings': {'dynamic': false}}");
     calls.ok(
@@ -434,7 +447,7 @@ class AliasFiltersTest {
   }
 
   @Test
-  void aSavedSearchThatNewFieldsPushPastALimitIsNamedAndStopsNoOther() {
+  void aSavedSearchThatCannotRunIsNamedAndStopsNoOther() {
     String prefixes = IntStream.range(0, 100).mapToObj(i -> "w" + i + "*").collect(joining(" "));
     calls.ok(
         "PUT /crowded",
@@ -444,9 +457,13 @@ class AliasFiltersTest {
     calls.ok(
         "PUT /crowded/_doc/wide", "{'q': {'query_string': {'query': '%s'}}}".formatted(prefixes));
     calls.ok("PUT /crowded/_doc/plain", "{'open': true, 'q': {'match': {'a': 'lease'}}}");
-    calls.ok("PUT /crowded/_doc/other", "{'b': 'x', 'c': 'x'}");
-    String percolate =
-        "{'query': {'percolate': {'field': 'q', 'document': {'a': 'lease', 'c': 'w1'}}}}";
+    String fields =
+        IntStream.range(0, 400).mapToObj("'f%d': 'w1'"::formatted).collect(joining(","));
+    calls.ok("PUT /crowded/_doc/other", "{" + fields + "}");
+    String document = "{'query': {'percolate': {'field': 'q', 'document': {'a': 'lease', %s}}}}";
+    assertThat(calls.ids("crowded", document.formatted("'f7': 'w1'")))
+        .containsExactlyInAnyOrder("plain", "wide");
+    String percolate = document.formatted(fields);
 
     assertThat(
             calls.ok("POST /crowded/_search", percolate).at("/hits/hits").findValuesAsText("_id"))
@@ -454,7 +471,10 @@ class AliasFiltersTest {
     for (String call : List.of("_search", "_count")) {
       assertThat(calls.send("POST /crowded/" + call, percolate).text())
           .contains(
-              "\"failed\":1", "\"skipped_searches\":1", "saved search [wide] could not be run");
+              "\"failed\":1",
+              "\"partial\":true",
+              "\"skipped_searches\":1",
+              "saved search [wide] could not be run");
       for (String strict : List.of("allow_partial_search_results=false", "filter_path=hits")) {
         var refusal = calls.send("POST /crowded/" + call + "?" + strict, percolate);
         assertThat(refusal.status()).as(call + "?" + strict).isEqualTo(400);
@@ -466,6 +486,10 @@ class AliasFiltersTest {
     assertThat(calls.send("POST /crowded-open/_search", percolate).text())
         .contains("\"failed\":0")
         .doesNotContain("wide");
+    Supplier<String> health = () -> calls.ok("GET /_cluster/health", "").toString();
+    await().until(() -> health.get().contains("saved search [wide] of [crowded]"));
+    calls.ok("DELETE /crowded/_doc/wide", "");
+    await().until(() -> !health.get().contains("saved search"));
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -181,12 +182,12 @@ class PagesTest {
          'mappings': {'properties': {'body': {'type': 'text', 'analyzer': 'both'}}}}""");
     calls.ok("PUT /" + type + "/_doc/twice", "{'body': 'damages upon heavy damage'}");
     calls.ok("PUT /" + type + "/_doc/once", "{'body': 'damages upon appeal'}");
-    String search = "{'query': {'%s': {'body': {'query': '%s', 'slop': 3}}}}";
+    UnaryOperator<String> search =
+        text -> "{'query': {'%s': {'body': {'query': '%s', 'slop': 3}}}}".formatted(type, text);
 
     assertThat(List.of("damages upon damages", "damage damages upon", "damaged damages upon"))
         .allSatisfy(
-            text ->
-                assertThat(calls.ids(type, search.formatted(type, text))).containsExactly("twice"));
+            text -> assertThat(calls.ids(type, search.apply(text))).containsExactly("twice"));
   }
 
   @Test

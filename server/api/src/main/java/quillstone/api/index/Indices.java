@@ -45,6 +45,7 @@ public final class Indices {
   private final @Nullable AutoCreation creation;
   private final InheritedFields inherited = new InheritedFields(this);
   private final AtomicReference<@Nullable CollectionCatalog> reviewed = new AtomicReference<>();
+  private final FailingSearches failingSearches;
   private volatile IndexNames names;
 
   /** Writes through it create no index. */
@@ -55,6 +56,7 @@ public final class Indices {
   public Indices(CollectionAccess access, @Nullable AutoCreation creation) {
     this.creation = creation;
     this.access = access;
+    failingSearches = new FailingSearches(access, System::nanoTime);
     names = new IndexNames(access.catalog(), access, inherited::guarded);
   }
 
@@ -79,6 +81,10 @@ public final class Indices {
 
   public int featureVersion() {
     return access.featureVersion();
+  }
+
+  public FailingSearches failingSearches() {
+    return failingSearches;
   }
 
   public Gate gate() {

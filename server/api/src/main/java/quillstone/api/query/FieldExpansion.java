@@ -1,13 +1,16 @@
 package quillstone.api.query;
 
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -19,7 +22,7 @@ import quillstone.model.schema.Mapping.Field;
  */
 public final class FieldExpansion {
   /** Most of these may yet be dropped, as repeats or as values that their fields cannot hold. */
-  private static final int MAX_CLAUSES = 65_536;
+  static final int MAX_CLAUSES = 65_536;
 
   private static final long MAX_CHARS = 16_000_000;
   private static final int MAX_PATTERNS = 4096;
@@ -33,6 +36,7 @@ public final class FieldExpansion {
   private final DroppedClauses dropped = new DroppedClauses();
   private final Set<String> openNames = new LinkedHashSet<>();
   private int fieldsAtHand = 1;
+  private @Nullable Set<Field> sparingAllBut;
   private Supplier<List<String>> indexNames = List::of;
   private int rules;
   private int clauses;
@@ -62,12 +66,39 @@ public final class FieldExpansion {
     List<Field> own =
         mapping.fields().stream()
             .filter(field -> !field.holdsQueries() && glob.matches(field.name()))
+            .filter(sparingAllBut == null ? _ -> true : keeping(sparingAllBut))
             .toList();
     return mapping.rules().aliases().isEmpty()
         ? own
         : Stream.concat(own.stream(), aliasesFitting(glob).flatMap(it -> fitting(it).stream()))
             .distinct()
             .toList();
+  }
+
+  /** An empty field still decides whether a stop word drops out, so one of each kind stays. */
+  private static Predicate<Field> keeping(Set<Field> filled) {
+    var kinds = new HashSet<List<?>>();
+    return field ->
+        filled.contains(field)
+            || kinds.add(
+                Arrays.asList(
+                    field.type(),
+                    field.analysis(),
+                    field.analyzer(),
+                    field.searchAnalyzer(),
+                    field.quoteAnalyzer()));
+  }
+
+  /**
+   * For a saved search that later fields have spoilt, and documents with values only in these. Its
+   * patterns then spare the other fields, and it passes over any that cannot hold its value.
+   */
+  void spareAllBut(Set<Field> filled) {
+    sparingAllBut = filled;
+  }
+
+  boolean isSparing() {
+    return sparingAllBut != null;
   }
 
   /** The same by the names under which an answer shows them, which may be aliases. */
@@ -141,7 +172,7 @@ public final class FieldExpansion {
 
   /** Counts one part of a proximity query. */
   void countRule() {
-    if (++rules > MAX_RULES) {
+    if (++rules > (isSparing() ? MAX_CLAUSES : MAX_RULES)) {
       throw QueryLimits.tooManyClauses();
     }
   }

@@ -261,11 +261,11 @@ record Fields(
       if (query != null) {
         clauses.add(Queries.boosted(query, entry.getValue()));
       }
-      if (faults != null && leniency == Leniency.NONE) {
+      if (faults != null && leniency == Leniency.NONE && !expansion.isSparing()) {
         break;
       }
     }
-    if (faults != null) {
+    if (faults != null && !expansion.isSparing()) {
       refuseOrReport(faults);
     }
     return clauses.isEmpty() ? null : Queries.bestOf(clauses, tieBreaker);

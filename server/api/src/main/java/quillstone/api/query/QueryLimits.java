@@ -38,7 +38,16 @@ final class QueryLimits {
     return new QueryLimits().next(build);
   }
 
-  /** The same for one of several queries, which share the limits on patterns. */
+  /** For one that no shard runs, and that nothing is scored by. */
+  static Query asBuilt(Supplier<Query> build) {
+    try {
+      return build.get();
+    } catch (IndexSearcher.TooManyClauses _) {
+      throw tooManyClauses();
+    }
+  }
+
+  /** As {@link #normalized}, for one of several queries, which share the limits on patterns. */
   Query next(Supplier<Query> build) {
     try {
       Query query = build.get();

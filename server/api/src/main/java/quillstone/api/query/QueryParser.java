@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -227,11 +228,17 @@ public final class QueryParser {
   }
 
   private Query checked(Supplier<Query> build) {
-    Query query = QueryLimits.normalized(build);
+    Query query = normalized(build);
     if (dropped().isStrict()) {
       context.ranges().checkBuilt(query);
     }
     return query;
+  }
+
+  private Query normalized(Supplier<Query> build) {
+    return context.expansion().isSparing()
+        ? QueryLimits.asBuilt(build)
+        : QueryLimits.normalized(build);
   }
 
   /** Reads a further query of the request, whose scores play no part. */
@@ -375,6 +382,13 @@ public final class QueryParser {
         read, named, context.expansion().hasReadPatterns() || !missingNames().isEmpty());
   }
 
+  /** The same for documents with values only in these fields, without the limits of a search. */
+  SavedQuery parseSavedFor(JsonNode query, Set<Mapping.Field> filled) {
+    context.expansion().spareAllBut(filled);
+    context.text().liftLimit();
+    return parseSaved(query);
+  }
+
   /** The same for one that is to be saved, all of which must run. */
   SavedQuery parseToSave(JsonNode query) {
     dropped().readFor(Purpose.ALERT);
@@ -441,7 +455,7 @@ public final class QueryParser {
     String name = names == null ? null : takeName(node);
     Query query = ended(ofType(place, node));
     if (names != null && name != null) {
-      Query own = QueryLimits.normalized(() -> query);
+      Query own = normalized(() -> query);
       names.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(own);
     }
     return query;

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import quillstone.analysis.InvalidValueException;
 import quillstone.analysis.Rescans;
 import quillstone.api.input.JsonTrees;
@@ -28,6 +30,23 @@ public record SavedQuery(Query query, Map<String, List<Query>> named, boolean ta
   /** Throws an {@link ApiException} unless the mapping can run it. */
   public static SavedQuery parse(Mapping mapping, byte[] json, long nowMillis) {
     return read(json, new QueryParser(mapping, nowMillis)::parseSaved);
+  }
+
+  /**
+   * The same, to be run on documents with values in some fields. It was within the limits when it
+   * was saved, so fields that came later must not stop it.
+   */
+  public static SavedQuery parseFor(
+      Supplier<Set<Mapping.Field>> filled, Mapping mapping, byte[] json, long nowMillis) {
+    try {
+      return parse(mapping, json, nowMillis);
+    } catch (ApiException refusal) {
+      if (refusal.status() != 400) {
+        throw refusal;
+      }
+      return read(
+          json, tree -> new QueryParser(mapping, nowMillis).parseSavedFor(tree, filled.get()));
+    }
   }
 
   private static SavedQuery read(byte[] json, Function<JsonNode, SavedQuery> parser) {

@@ -52,6 +52,11 @@ final class TextQueries {
     this.expansion = expansion;
   }
 
+  /** Lets its texts have as many terms as {@link FieldExpansion} allows clauses. */
+  void liftLimit() {
+    termsLeft = FieldExpansion.MAX_CLAUSES;
+  }
+
   /** Whether a synonym of several words must be found as a phrase, from now on. */
   void readSynonymsAsPhrases(boolean wanted) {
     synonymsAsPhrases = wanted;

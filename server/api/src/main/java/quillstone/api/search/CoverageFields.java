@@ -16,7 +16,9 @@ final class CoverageFields {
     write(json, coverage, SkippedSearches.NONE);
   }
 
-  /** A shard with a skipped search has answered, and counts as failed all the same. */
+  /**
+   * A shard with a skipped search has answered, but counts as failed, and makes the answer partial.
+   */
   static void write(JsonGenerator json, Coverage coverage, SkippedSearches skipped)
       throws IOException {
     boolean partial = coverage.partial();
@@ -27,7 +29,7 @@ final class CoverageFields {
         Math.max(0, coverage.covered().size() - skipped.shardCount()),
         skipped);
     json.writeObjectFieldStart("coverage");
-    json.writeBooleanField("partial", partial);
+    json.writeBooleanField("partial", partial || skipped.count() > 0);
     json.writeStringField("covered", coverage.covered().toString());
     json.writeStringField("missing", partial ? coverage.missing().toString() : "");
     if (!coverage.unfinished().isEmpty()) {

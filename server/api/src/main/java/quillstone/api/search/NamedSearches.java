@@ -72,6 +72,7 @@ record NamedSearches(
           var watch = new FieldWatch(/* isFirstTry= */ !tried.getAndSet(true));
           BiFunction<SearchPlan, Answer.Found, Result> noting =
               (plan, found) -> {
+                plan.skipped().reportTo(indices.failingSearches());
                 caughtUp.compareAndSet(false, !found.coverage().partial());
                 return held.keep(present.apply(plan, found, held::add));
               };

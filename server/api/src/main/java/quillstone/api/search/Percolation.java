@@ -134,7 +134,7 @@ final class Percolation {
                     return made;
                   });
           if (match.failure != null) {
-            skipped.add(index.name(), candidate.shard(), candidate.id(), match.failure);
+            skipped.addFailed(index, candidate, match.failure);
           } else if (!match.slots.isEmpty()) {
             kept.charge(ENTRY_BYTES);
             matchesById.put(
@@ -143,7 +143,7 @@ final class Percolation {
         });
   }
 
-  /** New fields may have pushed a search past a limit, and that must not stop the others. */
+  /** One that fails must not stop the others. */
   private Match run(byte[] json, SearchAccount work) {
     try {
       SavedQuery search = read(json);
@@ -305,7 +305,7 @@ final class Percolation {
   }
 
   private SavedQuery read(byte[] json) {
-    return SavedQuery.parse(mapping, json, nowMillis);
+    return SavedQuery.parseFor(requireNonNull(documents)::filledFields, mapping, json, nowMillis);
   }
 
   private Query ids() {

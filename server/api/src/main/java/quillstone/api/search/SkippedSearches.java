@@ -1,12 +1,17 @@
 package quillstone.api.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import quillstone.api.index.FailingSearches;
+import quillstone.api.index.Index;
 import quillstone.http.ApiException;
+import quillstone.model.search.Hit;
 
 /**
  * The saved searches that might have matched a percolated document, and could not be run. Owned by
@@ -29,7 +34,22 @@ final class SkippedSearches {
 
   private final List<Skipped> named = new ArrayList<>(0);
   private final Set<Place> shards = new HashSet<>();
+  private final List<FailingSearches.Saved> failed = new ArrayList<>(0);
   private int count;
+
+  /** For one that gave no alert. */
+  void addFailed(Index index, Hit search, String reason) {
+    if (failed.size() < MAX_NAMED) {
+      failed.add(
+          new FailingSearches.Saved(
+              index.entry().id(), search.id(), requireNonNull(search.revision()).seqNo()));
+    }
+    add(index.name(), search.shard(), search.id(), reason);
+  }
+
+  void reportTo(FailingSearches health) {
+    failed.forEach(health::note);
+  }
 
   void add(String index, int shard, String id, String reason) {
     var place = new Place(index, shard);
