@@ -97,6 +97,10 @@ class DroppedClausesTest {
           [held]   ; {'search_box':{'query':'smith - held:true'}}
           [held]   ; {'search_box':{'query':'smith — held:true'}}
           [*o*d*]  ; {'search_box':{'query':'smith -*o*d*:§ 1983'}}
+          [OR]     ; {'search_box':{'query':'smith -folder:(CA OR OR WA)'}}
+          [OR]     ; {'search_box':{'query':'smith AND OR jones'}}
+          [OR]     ; {'search_box':{'query':'smith -folder:(CA OR WA OR)'}}
+          [minus]  ; {'search_box':{'query':'year:(-5 OR -10)'}}
           [AND]    ; {'search_box':{'query':'smith NOT AND sealed'}}
           [NOT]    ; {'search_box':{'query':'smith -(sealed NOT news OR order)'}}
           [body]   ; {'search_box':{'query':'smith -(will (-trust)^2)'}}

@@ -322,6 +322,15 @@ class SearchBoxTest {
     assertThat(found("kind: the warden")).containsExactly("t");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"news|OR|none", "news OR OR OR none", "none OR news OR OR", "OR|news"})
+  void anOperatorAmongAlternativesIsOneOfThem(String kinds) throws IOException {
+    put("oregon", "{'body':'mandamus','kind':'OR'}");
+
+    assertThat(found("kind:(%s)".formatted(kinds))).containsExactlyInAnyOrder("n", "oregon");
+    assertThat(found("mandamus -kind:(%s)".formatted(kinds))).containsExactly("m");
+  }
+
   @Test
   void soItIsInACountAndInAClauseThatExcludes() throws IOException {
     put("t", "{'title':'News briefs:June'}");

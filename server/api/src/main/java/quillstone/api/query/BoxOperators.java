@@ -28,6 +28,7 @@ final class BoxOperators {
   private static final int MAX_PARAGRAPH_WORDS = 400;
 
   private static final int MAX_CONNECTORS = 32;
+  private static final List<String> SPELLED = List.of("AND", "OR", "NOT");
 
   /** An operand, with the operators between it and the one before. */
   private record Item(List<BoxToken> before, BoxTree operand, float boost) {
@@ -101,12 +102,18 @@ final class BoxOperators {
         && (waiting.size() > 1 || items.isEmpty() || !areSides(items.getLast(), item))) {
       refuseConnector();
     }
+    if (item.has(Kind.OR) && item.count(Kind.OR) + item.count(Kind.AND) > 1) {
+      dropped.unfit("has [OR] beside another operator: put it in quotes if it is a word");
+    }
     items.add(item);
     waiting.clear();
   }
 
   /** One with nothing to its left to act on is text, as in {@code OR Books}. */
   void addOperator(BoxToken token) {
+    if (!negates(token.kind()) && !waiting.isEmpty() && !isOperandOf(waiting.getLast().kind(), token)) {
+      takeSpelledAlternative();
+    }
     if (token.kind() == Kind.BOOST && waiting.isEmpty() && !items.isEmpty()) {
       Item last = items.removeLast();
       float boost = last.boost * Float.parseFloat(token.text().substring(1));
@@ -126,6 +133,16 @@ final class BoxOperators {
     }
   }
 
+  /** An operator that follows {@code OR} and gets no operand is one, as in {@code CA|OR|WA}. */
+  private void takeSpelledAlternative() {
+    int last = waiting.size() - 1;
+    if (last == 1
+        && waiting.getFirst().kind() == Kind.OR
+        && SPELLED.contains(waiting.get(last).text())) {
+      addOperand(Word.plain(waiting.remove(last).text()));
+    }
+  }
+
   /** As in {@code Portland -OR}. */
   private static boolean isOperandOf(Kind before, BoxToken token) {
     return switch (token.text()) {
@@ -142,6 +159,13 @@ final class BoxOperators {
   /** The operators that wait for one are text, as in {@code Portland, OR}. */
   void lackOperand() {
     refuseConnector();
+    // A headline may end in "GUILTY OR NOT".
+    if (!waiting.isEmpty() && waiting.getLast().kind() == Kind.OR) {
+      takeSpelledAlternative();
+    }
+    if (isExcluded && !waiting.isEmpty() && waiting.getFirst().text().equals("OR")) {
+      dropped.unfit("ends an exclusion with [OR]: put it in quotes if it is a word");
+    }
     List<BoxToken> dangling = List.copyOf(waiting);
     waiting.clear();
     dangling.forEach(this::addAsText);

@@ -165,11 +165,22 @@ final class BoxTokenizer {
   private boolean operator(List<Operator> operators) {
     for (Operator each : operators) {
       if (take(each.spelling())) {
+        if (each.kind() == Kind.MINUS && mayBeSignOfNumber()) {
+          names.reportDoubt(
+              "has a [minus] that may be a number's sign: put the number in quotes, or write NOT");
+        }
         add(each.kind(), matcher.group());
         return true;
       }
     }
     return false;
+  }
+
+  /** Of the minus that was just taken. {@code n:(-5 OR -10)} matches everything. */
+  private boolean mayBeSignOfNumber() {
+    return scopes.element() == Scope.OTHER_FIELD
+        && Character.isDigit(text.charAt(at))
+        && (follows(Kind.OPEN) || follows(Kind.OR));
   }
 
   /** Takes the name that stands here, if any, and tells how the next operand is read. */
