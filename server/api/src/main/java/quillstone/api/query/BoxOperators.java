@@ -111,7 +111,9 @@ final class BoxOperators {
 
   /** One with nothing to its left to act on is text, as in {@code OR Books}. */
   void addOperator(BoxToken token) {
-    if (!negates(token.kind()) && !waiting.isEmpty() && !isOperandOf(waiting.getLast().kind(), token)) {
+    if (!negates(token.kind())
+        && !waiting.isEmpty()
+        && !isOperandOf(waiting.getLast().kind(), token)) {
       takeSpelledAlternative();
     }
     if (token.kind() == Kind.BOOST && waiting.isEmpty() && !items.isEmpty()) {

@@ -114,7 +114,7 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean p
         time = time.plus(Long.parseLong(step.group(1) + amount), unit);
       } else {
         time = floor(time, unit);
-        time = roundUp ? time.plus(1, unit).minusNanos(1) : time;
+        time = roundUp ? next(time, unit).minusNanos(1) : time;
       }
     }
     return time.toInstant();
@@ -123,11 +123,21 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean p
   /** The start of the year, month, week (on Monday) or smaller unit that holds the time. */
   private static ZonedDateTime floor(ZonedDateTime time, ChronoUnit unit) {
     return switch (unit) {
-      case YEARS -> time.withDayOfYear(1).truncatedTo(ChronoUnit.DAYS);
-      case MONTHS -> time.withDayOfMonth(1).truncatedTo(ChronoUnit.DAYS);
-      case WEEKS -> time.with(DayOfWeek.MONDAY).truncatedTo(ChronoUnit.DAYS);
+      case YEARS -> startOfDay(time.withDayOfYear(1));
+      case MONTHS -> startOfDay(time.withDayOfMonth(1));
+      case WEEKS -> startOfDay(time.with(DayOfWeek.MONDAY));
+      case DAYS -> startOfDay(time);
       default -> time.truncatedTo(unit);
     };
+  }
+
+  /** Where the clocks change at midnight, two days can start at different hours. */
+  private static ZonedDateTime next(ZonedDateTime start, ChronoUnit unit) {
+    return unit.isDateBased() ? startOfDay(start.plus(1, unit)) : start.plus(1, unit);
+  }
+
+  private static ZonedDateTime startOfDay(ZonedDateTime time) {
+    return time.toLocalDate().atStartOfDay(time.getZone());
   }
 
   private static ChronoUnit unitOf(char letter) {

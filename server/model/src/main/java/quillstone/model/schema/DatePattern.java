@@ -82,7 +82,7 @@ record DatePattern(String name, DateTimeFormatter parser, DateTimeFormatter prin
       if (own == null) {
         own = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
       }
-      return dateOf(parsed).atTime(timeOf(parsed, text, roundUp)).atZone(own).toInstant();
+      return Dates.inZone(dateOf(parsed).atTime(timeOf(parsed, text, roundUp)), own);
     } catch (DateTimeException e) {
       throw misfit(text);
     }

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -136,7 +138,14 @@ public final class Dates {
             part(iso, 6, roundUp ? 59 : 0),
             nanos);
     String ownZone = iso.group(8);
-    return time.atZone(ownZone == null ? zone : ZoneId.of(ownZone)).toInstant();
+    return inZone(time, ownZone == null ? zone : ZoneId.of(ownZone));
+  }
+
+  /** A day whose last hour is repeated ends with the repetition. */
+  static Instant inZone(LocalDateTime time, ZoneId zone) {
+    ZonedDateTime first = time.atZone(zone);
+    boolean endsDay = time.toLocalTime().equals(LocalTime.MAX);
+    return (endsDay ? first.withLaterOffsetAtOverlap() : first).toInstant();
   }
 
   private static int part(Matcher iso, int group, int ifMissing) {
