@@ -27,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.cert.CertPathBuilderException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -342,10 +343,13 @@ final class ConnectionPool implements Transport {
     /** TLS wraps the reason, such as an untrusted certificate, in a message that says nothing. */
     private static String reasonOf(Throwable failure) {
       Throwable cause = failure;
+      boolean untrusted = false;
       while (failure instanceof SSLException && cause.getCause() != null) {
         cause = cause.getCause();
+        untrusted |= cause instanceof CertPathBuilderException;
       }
-      return Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+      return Objects.requireNonNullElse(cause.getMessage(), cause.toString())
+          + (untrusted ? ": trust the cluster's ca.pem, which a command takes as --ca" : "");
     }
 
     void fail(String reason) {

@@ -493,6 +493,7 @@ class SecurityTest {
     assertThat(result.output())
         .containsPattern("certification path|trust anchor|[Ss]ignature")
         .doesNotContain("OpenSslEngine");
+    assertThat(quillstone("status", "--url", cluster.http("n1").url()).output()).contains("--ca");
   }
 
   @Test
