@@ -39,8 +39,7 @@ final class Admission implements Gate {
   private static final double PATIENT_NANOS = MILLISECONDS.toNanos(700);
 
   // In a full cluster a search must have so many times the slowest one's time left, or this share
-  // of its
-  // own, so that some always start.
+  // of its own, so that some always start.
   private static final double HEADROOM = 1.25;
   private static final double MOST_NEEDED = 0.88;
 
@@ -124,6 +123,7 @@ final class Admission implements Gate {
   private final QueryWindow window;
   private final Demand demand;
   private final Refusals refusals;
+  private final LoopLag lag;
   private int unstarted;
   private int running;
   private double savedPuts;
@@ -145,6 +145,7 @@ final class Admission implements Gate {
     demand = new Demand(loop.nanos());
     window = new QueryWindow(demand, loop.nanos());
     refusals = new Refusals(loop.nanos());
+    lag = new LoopLag(loop.nanos());
   }
 
   @Override
@@ -210,6 +211,11 @@ final class Admission implements Gate {
     controllersAwayNanos = loop.nanos();
   }
 
+  /** Hears how late each of the loop's ticks began. */
+  synchronized void noteTick(long latenessNanos) {
+    lag.note(latenessNanos, loop.nanos());
+  }
+
   synchronized double windowSize() {
     return window.size();
   }
@@ -238,7 +244,7 @@ final class Admission implements Gate {
   }
 
   private void advance(long nowNanos) {
-    window.advance(queueNanos.getAsLong(), replies.getAsLong(), unstarted, refusals, nowNanos);
+    window.advance(queueNanos.getAsLong(), lag.queueNanos(running), replies.getAsLong(), unstarted, refusals, nowNanos);
   }
 
   private void noteRefusal(boolean unread) {

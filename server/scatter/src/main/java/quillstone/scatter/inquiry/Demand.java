@@ -23,13 +23,15 @@ final class Demand {
   private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(25);
 
   // In a surge, so many times as many have just been offered as were lately served, and so many
-  // standard
-  // deviations more.
+  // standard deviations more.
   private static final double SURGE = 1.35;
   private static final double DEVIATIONS = 3;
 
   /** Crowding that lasts longer than this is no pause. */
   private static final double PAUSE_NANOS = MILLISECONDS.toNanos(1_000);
+
+  /** No replica's return will relieve a full loop, so its crowding counts so many times over. */
+  private static final int FULL_LOOP_HASTE = 4;
 
   /** In a flood the queue that is seen comes and goes, so it counts for this long. */
   private static final long QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(200);
@@ -57,14 +59,16 @@ final class Demand {
   /**
    * @param queued whether the queue at the shards is long enough to hold searches back
    * @param pressing whether more searches want to be there than the shards can soon finish
+   * @param loopIsFull whether the coordinator's own loop makes much of that queue
    */
-  void advance(boolean queued, boolean pressing, long nowNanos) {
+  void advance(boolean queued, boolean pressing, boolean loopIsFull, long nowNanos) {
     long gapNanos = nowNanos - lastNanos;
     lastNanos = nowNanos;
     queuedNanos = queued ? nowNanos : queuedNanos;
     offered *= Math.max(0, 1 - (double) gapNanos / OFFERS_NANOS);
     served = Math.max(ended, served * Math.max(0, 1 - (double) gapNanos / SERVED_NANOS));
-    crowdedNanos += queued && pressing ? Math.min(gapNanos, LONGEST_GAP_NANOS) : -gapNanos;
+    long crowdingNanos = (loopIsFull ? FULL_LOOP_HASTE : 1) * Math.min(gapNanos, LONGEST_GAP_NANOS);
+    crowdedNanos += queued && pressing ? crowdingNanos : -gapNanos;
     crowdedNanos = Math.clamp(crowdedNanos, 0, 2 * PAUSE_NANOS);
   }
 

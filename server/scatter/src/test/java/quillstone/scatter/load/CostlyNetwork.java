@@ -17,7 +17,10 @@ final class CostlyNetwork implements Network {
   private long freeAtNanos;
   private long messages;
 
-  /** The processor is told of all the time that messages take from it. */
+  /**
+   * The processor is told of all the time that messages take from it. On a {@link BusyLoop} they
+   * take turns with its other tasks, and otherwise only with one another.
+   */
   CostlyNetwork(Network network, Loop thread, Hosts.Cost cost, LongConsumer processor) {
     this.cost = cost;
     this.network = network;
@@ -40,7 +43,8 @@ final class CostlyNetwork implements Network {
     Port<M> port = network.port(protocol);
     return (to, message) -> {
       messages++;
-      inTurn(message, () -> port.send(to, message));
+      Runnable send = () -> port.send(to, message);
+      inTurn(message, thread instanceof BusyLoop busy ? () -> busy.afterCharges(send) : send);
     };
   }
 
@@ -53,8 +57,12 @@ final class CostlyNetwork implements Network {
   private void inTurn(Object message, Runnable action) {
     long costNanos = cost.messageNanos() + cost.itemNanos() * items(message);
     processor.accept(costNanos);
-    freeAtNanos = Math.max(freeAtNanos, thread.nanos()) + costNanos;
-    thread.schedule(freeAtNanos - thread.nanos(), action);
+    if (thread instanceof BusyLoop) {
+      action.run();
+    } else {
+      freeAtNanos = Math.max(freeAtNanos, thread.nanos()) + costNanos;
+      thread.schedule(freeAtNanos - thread.nanos(), action);
+    }
   }
 
   private static int items(Object message) {

@@ -1,0 +1,51 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The queue that a coordinator's own loop amounts to. A full loop works its searches off in
+ * convoys, and is prompt for a moment after each, so the latest tick says little and this takes a
+ * mean over time. Not thread-safe. See journal/a-full-loop.md.
+ */
+final class LoopLag {
+  /** It spans a convoy and the lull after it. */
+  private static final double MEMORY_NANOS = MILLISECONDS.toNanos(150);
+
+  /** A longer delay may be a collection or a pause, which counts as no more than this. */
+  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(25);
+
+  /** A loop with time to spare is this late too, behind one batch's work. */
+  private static final long HARMLESS_NANOS = MILLISECONDS.toNanos(3);
+
+  /**
+   * A search stands in a leaf's queue once. It stands in this one for its start, its marks, and
+   * both the request and the replies of its pilot, its ranking and its hedges.
+   */
+  private static final int TURNS = 7;
+
+  /** Fewer searches are not what fills a loop, so holding them back would not relieve it. */
+  private static final int FEWEST_SEARCHES = 16;
+
+  private double meanNanos;
+  private long notedNanos;
+
+  LoopLag(long nowNanos) {
+    notedNanos = nowNanos;
+  }
+
+  /** Hears how late each tick began. */
+  void note(long latenessNanos, long nowNanos) {
+    long gapNanos = nowNanos - notedNanos;
+    notedNanos = nowNanos;
+    long lateNanos = Math.clamp(latenessNanos, 0, LONGEST_NANOS);
+    long weightNanos = lateNanos > meanNanos ? Math.min(gapNanos, LONGEST_NANOS) : gapNanos;
+    meanNanos += (lateNanos - meanNanos) * Math.min(1, weightNanos / MEMORY_NANOS);
+  }
+
+  /** How long a search waits for the loop in all, because so many are under way. */
+  long queueNanos(int searches) {
+    return searches < FEWEST_SEARCHES
+        ? 0
+        : (long) (TURNS * Math.max(0, meanNanos - HARMLESS_NANOS));
+  }
+}
