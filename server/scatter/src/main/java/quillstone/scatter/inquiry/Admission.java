@@ -98,7 +98,7 @@ final class Admission implements Gate {
     }
 
     private long timeoutNanos() {
-      return deadlineNanos - arrivedNanos;
+      return Math.max(0, deadlineNanos - arrivedNanos);
     }
   }
 

@@ -11,22 +11,28 @@ final class LoopLag {
   /** It spans a convoy and the lull after it. */
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(150);
 
-  /** A longer delay may be a collection or a pause, which counts as no more than this. */
-  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(25);
+  /**
+   * A tick counts as at most so many times as late as the one before. A collection or a busy host
+   * delays a single one, and fewer searches would not have helped it.
+   */
+  private static final int GROWTH = 3;
+
+  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(50);
 
   /** A loop with time to spare is this late too, behind one batch's work. */
-  private static final long HARMLESS_NANOS = MILLISECONDS.toNanos(3);
+  private static final long HARMLESS_NANOS = MILLISECONDS.toNanos(2);
 
   /**
-   * A search stands in a leaf's queue once. It stands in this one for its start, its marks, and
-   * both the request and the replies of its pilot, its ranking and its hedges.
+   * A search stands in a leaf's queue once. It stands in this one about so often: for its start, its marks, and
+   * the ticks and replies of its pilot, its ranking and its hedges.
    */
-  private static final int TURNS = 7;
+  private static final int TURNS = 10;
 
   /** Fewer searches are not what fills a loop, so holding them back would not relieve it. */
   private static final int FEWEST_SEARCHES = 16;
 
   private double meanNanos;
+  private long previousNanos;
   private long notedNanos;
 
   LoopLag(long nowNanos) {
@@ -37,7 +43,8 @@ final class LoopLag {
   void note(long latenessNanos, long nowNanos) {
     long gapNanos = nowNanos - notedNanos;
     notedNanos = nowNanos;
-    long lateNanos = Math.clamp(latenessNanos, 0, LONGEST_NANOS);
+    long lateNanos = Math.clamp(Math.min(latenessNanos, GROWTH * previousNanos), 0, LONGEST_NANOS);
+    previousNanos = latenessNanos;
     long weightNanos = lateNanos > meanNanos ? Math.min(gapNanos, LONGEST_NANOS) : gapNanos;
     meanNanos += (lateNanos - meanNanos) * Math.min(1, weightNanos / MEMORY_NANOS);
   }

@@ -82,6 +82,15 @@ class AdmissionTest {
   }
 
   @Test
+  void aQueryWhoseOwnTimeIsUpShowsNoOverload() {
+    offer(1, -MILLIS);
+    world.runFor(MILLIS);
+
+    assertThat(refused).isZero();
+    assertThat(admission.isOverloaded()).isFalse();
+  }
+
+  @Test
   void aQueryWithMoreTimeMayJoinALongerQueue() {
     takes = _ -> 200 * MILLIS;
     offer(1_000, TIMEOUT);

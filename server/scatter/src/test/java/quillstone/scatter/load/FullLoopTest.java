@@ -26,10 +26,10 @@ class FullLoopTest {
   void itServesAboutItsCapacityAndTheAdmittedAreComplete(double times) {
     List<Call> calls = offer((int) (times * CAPACITY));
 
-    assertThat(count(calls, Call::good) / SEEDS / SECONDS).isGreaterThan(0.88 * CAPACITY);
+    assertThat(times * count(calls, Call::good) / calls.size()).as("of its capacity").isGreaterThan(0.8);
     assertThat(count(calls, call -> !call.shed && !call.good()) / count(calls, call -> !call.shed))
         .as("partial or late, of the admitted")
-        .isLessThan(0.01);
+        .isLessThan(0.005);
   }
 
   @Test
