@@ -244,7 +244,13 @@ final class Admission implements Gate {
   }
 
   private void advance(long nowNanos) {
-    window.advance(queueNanos.getAsLong(), lag.queueNanos(running), replies.getAsLong(), unstarted, refusals, nowNanos);
+    window.advance(
+        queueNanos.getAsLong(),
+        lag.queueNanos(running),
+        replies.getAsLong(),
+        unstarted,
+        refusals,
+        nowNanos);
   }
 
   private void noteRefusal(boolean unread) {

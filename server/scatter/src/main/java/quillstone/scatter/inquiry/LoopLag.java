@@ -23,8 +23,8 @@ final class LoopLag {
   private static final long HARMLESS_NANOS = MILLISECONDS.toNanos(2);
 
   /**
-   * A search stands in a leaf's queue once. It stands in this one about so often: for its start, its marks, and
-   * the ticks and replies of its pilot, its ranking and its hedges.
+   * A search stands in a leaf's queue once. It stands in this one about so often: for its start,
+   * its marks, and the ticks and replies of its pilot, its ranking and its hedges.
    */
   private static final int TURNS = 10;
 

@@ -26,7 +26,9 @@ class FullLoopTest {
   void itServesAboutItsCapacityAndTheAdmittedAreComplete(double times) {
     List<Call> calls = offer((int) (times * CAPACITY));
 
-    assertThat(times * count(calls, Call::good) / calls.size()).as("of its capacity").isGreaterThan(0.8);
+    assertThat(times * count(calls, Call::good) / calls.size())
+        .as("of its capacity")
+        .isGreaterThan(0.8);
     assertThat(count(calls, call -> !call.shed && !call.good()) / count(calls, call -> !call.shed))
         .as("partial or late, of the admitted")
         .isLessThan(0.005);
