@@ -24,6 +24,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Slice;
+import quillstone.testkit.KnownBug;
 
 class SlicesTest {
   private static final String ALIAS = "filings";
@@ -52,6 +53,29 @@ class SlicesTest {
 
     assertThat(idsOf(ALIAS, second, both, /* upgraded= */ true, 0, 2))
         .isEqualTo(idsOf(ALIAS, second, both, /* upgraded= */ false, 0, 2));
+  }
+
+  @Test
+  @KnownBug("slices-opened-across-the-end-of-an-upgrade-miss-and-repeat-documents")
+  void soDoesOneWhoseAliasIsReshardedWhollyDuringTheUpgrade() {
+    CollectionEntry old = index("old", 0, 6, ALIAS);
+    CollectionEntry copy = index("copy", 6, 4, ALIAS);
+
+    assertThat(idsOf(ALIAS, copy, catalogOf(copy), /* upgraded= */ false, 0, 2))
+        .isEqualTo(idsOf(ALIAS, old, catalogOf(old), /* upgraded= */ false, 0, 2));
+  }
+
+  @Test
+  @KnownBug("slices-opened-across-the-end-of-an-upgrade-miss-and-repeat-documents")
+  void soDoesOneOfAnAliasOfUnlikeIndicesOfWhichOneIsReplaced() {
+    CollectionEntry first = index("first", 0, 3, ALIAS);
+    CollectionEntry second = index("second", 3, 6, ALIAS);
+    CollectionEntry copy = index("copy", 9, 6, ALIAS);
+    CollectionCatalog before = catalogOf(first, second);
+    CollectionCatalog swapped = catalogOf(first, copy).with(before.earlyNames());
+
+    assertThat(idsOf(ALIAS, copy, swapped, /* upgraded= */ true, 0, 2))
+        .isEqualTo(idsOf(ALIAS, second, before, /* upgraded= */ true, 0, 2));
   }
 
   @Test
