@@ -75,6 +75,10 @@ public record ReplicationSettings(
     return with(coordinatorBytes, nanos, intakeBytes, historyBytes);
   }
 
+  public ReplicationSettings withCoordinatorBytes(long bytes) {
+    return with(bytes, evidenceNanos, intakeBytes, historyBytes);
+  }
+
   /**
    * The default, with its memory in proportion to the heap. A coordinator may hold more than the
    * HTTP server lets in, so that a sender is made to wait before it would be refused.

@@ -32,6 +32,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.Standby;
 import quillstone.records.lineage.ClearedShards;
+import quillstone.records.lineage.MemberCalls;
 import quillstone.records.lineage.RivalReceipts;
 import quillstone.records.lineage.StandbyLinks;
 
@@ -150,20 +151,20 @@ final class ReceiptAmender {
     if (ids.isEmpty() || standbys.stream().anyMatch(silent::contains)) {
       return completedFuture(null);
     }
-    List<String> some = ids.subList(0, Math.min(ids.size(), RECEIPTS_PER_WRITE));
-    var reads =
-        members.stream()
-            .map(member -> documents.apply(member).getWithoutSources(some, WRITE_NANOS))
-            .toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+    List<String> some =
+        ids.subList(0, MemberCalls.idsPerRead(members, Math.min(ids.size(), RECEIPTS_PER_WRITE)));
+    return MemberCalls.toEach(
+            members,
+            _ -> some,
+            (member, left) -> documents.apply(member).getWithoutSources(left, WRITE_NANOS))
         .thenComposeAsync(
-            _ -> {
+            reads -> {
               var writes = new LinkedHashMap<CollectionEntry, List<Write>>();
               for (int i = 0; i < some.size(); i++) {
                 int place = i;
                 plan(
                     members,
-                    reads.stream().map(read -> read.join().get(place)).toList(),
+                    reads.stream().map(read -> read.get(place)).toList(),
                     isClean,
                     closing,
                     writes);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -168,7 +169,7 @@ public record LineageDocuments(
       if (places.isEmpty() || (others.isEmpty() && replacements.isEmpty())) {
         return giveUp(places(place -> isKeptByNone(place, heirs)), Reason.INDEX_CHANGED, DELETED);
       }
-      long leftNanos = terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
+      long leftNanos = nanosLeft();
       if (others.isEmpty()) {
         return replace(replacements, leftNanos).thenCompose(_ -> proceed());
       }
@@ -176,7 +177,7 @@ public record LineageDocuments(
         return giveUp(places, Reason.NO_MAJORITY, unreached(others.getFirst()));
       }
       List<Integer> unread = places(place -> takedownAt(place) == null);
-      return (unread.isEmpty() ? send(places, others, leftNanos) : lookUp(unread, leftNanos))
+      return (unread.isEmpty() ? send(places, others) : lookUp(unread, leftNanos))
           .thenCompose(_ -> proceed());
     }
 
@@ -212,26 +213,42 @@ public record LineageDocuments(
 
     private CompletableFuture<Void> replace(
         Map<CollectionEntry, List<Write>> replacements, long leftNanos) {
-      WriteTerms left = terms.withTimeout(Math.max(0, leftNanos)).onBehalfOf(Requester.INSIDE);
       var placesById = byId(places(_ -> true));
-      CompletableFuture<Void> noted = completedFuture(null);
-      for (var each : replacements.entrySet()) {
-        List<Write> writes = each.getValue();
-        noted =
-            noted.thenAcceptBoth(
-                members.apply(each.getKey()).write(writes, left),
-                (_, theirs) -> {
-                  for (int i = 0; i < writes.size(); i++) {
-                    if (leftNanos <= 0 || !theirs.get(i).isIndexChanged()) {
-                      noteReceipt(
-                          each.getKey(),
-                          requireNonNull(placesById.get(writes.get(i).id())),
-                          theirs.get(i));
-                    }
-                  }
-                });
-      }
-      return noted;
+      return writeToEach(
+          List.copyOf(replacements.keySet()),
+          member -> requireNonNull(replacements.get(member)),
+          (member, theirs) -> {
+            List<Write> writes = requireNonNull(replacements.get(member));
+            for (int i = 0; i < writes.size(); i++) {
+              if (leftNanos <= 0 || !theirs.get(i).isIndexChanged()) {
+                noteReceipt(
+                    member, requireNonNull(placesById.get(writes.get(i).id())), theirs.get(i));
+              }
+            }
+          });
+    }
+
+    private CompletableFuture<Void> writeToEach(
+        List<CollectionEntry> targets,
+        Function<CollectionEntry, List<Write>> writes,
+        BiConsumer<CollectionEntry, List<Outcome>> then) {
+      return MemberCalls.toEach(
+              targets,
+              writes,
+              (member, left) ->
+                  members
+                      .apply(member)
+                      .write(
+                          left,
+                          terms.withTimeout(Math.max(0, nanosLeft())).onBehalfOf(Requester.INSIDE)))
+          .thenAccept(
+              all ->
+                  IntStream.range(0, targets.size())
+                      .forEach(i -> then.accept(targets.get(i), all.get(i))));
+    }
+
+    private long nanosLeft() {
+      return terms.nanosLeftAfter(nanos.getAsLong() - startNanos);
     }
 
     private void noteReceipt(CollectionEntry member, List<Integer> places, Outcome theirs) {
@@ -313,23 +330,14 @@ public record LineageDocuments(
     }
 
     /** To all at once, so that a member which does not answer keeps it from no other. */
-    private CompletableFuture<Void> send(
-        List<Integer> places, List<CollectionEntry> others, long leftNanos) {
+    private CompletableFuture<Void> send(List<Integer> places, List<CollectionEntry> others) {
       List<List<Integer>> sharing = List.copyOf(byId(places).values());
       List<Write> takedowns =
           sharing.stream()
               .map(same -> requireNonNull(takedownAt(same.getFirst())))
               .map(RivalReceipts::copyOf)
               .toList();
-      WriteTerms left = terms.withTimeout(leftNanos).onBehalfOf(Requester.INSIDE);
-      CompletableFuture<Void> noted = completedFuture(null);
-      for (CollectionEntry other : others) {
-        noted =
-            noted.thenAcceptBoth(
-                members.apply(other).write(takedowns, left),
-                (_, theirs) -> note(other, sharing, theirs));
-      }
-      return noted;
+      return writeToEach(others, _ -> takedowns, (other, theirs) -> note(other, sharing, theirs));
     }
 
     private void note(CollectionEntry member, List<List<Integer>> sharing, List<Outcome> theirs) {

@@ -180,25 +180,24 @@ final class LineageSettlement {
           }
           departing.inDoubt(page.changes()).stream()
               .map(each -> each.key().id())
-              .gather(Gatherers.windowFixed(TAKEDOWNS_PER_WRITE))
+              .gather(Gatherers.windowFixed(MemberCalls.idsPerRead(members, TAKEDOWNS_PER_WRITE)))
               .forEach(ids -> steps.addFirst(new Step<>(() -> amend(heir, ids), done -> done)));
         });
   }
 
   /** Gives whether the heir's receipts of these ids now speak for the deleted members. */
   private CompletableFuture<Boolean> amend(CollectionEntry heir, List<String> ids) {
-    var reads =
-        members.stream()
-            .map(each -> documentsOf(each).getWithoutSources(ids, WRITE_NANOS))
-            .toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+    return MemberCalls.toEach(
+            members,
+            _ -> ids,
+            (each, left) -> documentsOf(each).getWithoutSources(left, WRITE_NANOS))
         .thenCompose(
-            _ -> {
+            reads -> {
               var writes = new ArrayList<Write>();
               for (int place = 0; place < ids.size(); place++) {
                 var held = new HashMap<Integer, Change>();
                 for (int i = 0; i < members.size(); i++) {
-                  if (!(reads.get(i).join().get(place) instanceof Outcome.Found(Change change))) {
+                  if (!(reads.get(i).get(place) instanceof Outcome.Found(Change change))) {
                     return CompletableFuture.completedFuture(false);
                   }
                   held.put(members.get(i).id(), change);
