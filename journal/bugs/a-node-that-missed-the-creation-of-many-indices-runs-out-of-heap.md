@@ -6,6 +6,6 @@
 
 **Cause.** Each such index is a group of its own. All groups fetched at once, and one that waited for room on the disk kept what it had fetched.
 
-**Fix.** `TransferTurns` lets two pulls of like urgency take changes or files from one peer at a time. A pull that waits for the disk drops its changes and its turn. One set of turns for the whole node was rejected, since two silent peers would hold them all. So the bound still grows with the number of peers.
+**Fix.** `TransferTurns` lets two pulls of like urgency take changes or files from one peer at a time. A pull that waits for the disk drops its changes and its turn. One set of turns for the whole node was rejected, since two silent peers would hold them all. Answers from many peers can still come together, so one that finds the intake full is dropped, and fetched again after a growing pause.
 
 **Test.** `ManyGroupsTest`.

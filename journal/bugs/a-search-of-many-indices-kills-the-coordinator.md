@@ -14,8 +14,8 @@
 - `JoinedSearches` merges each answer as it arrives. The text that is left counts, if it is over 64 KB, against an allowance as large as the responses' share. The joined hits have the limit of 100 MiB that one index's have.
 - `HitFields` keeps only the request's own JSON. `FieldWriters` builds the tables while hits are written, for the indices that have any, and keeps about 5 MB of them.
 
-**Cost.** The merges run on the coordinator's loop, as those of shards do. `fields` is resolved up to three times. Neither was timed. The allowance is one more of [the separate bounds](the-separate-bounds-on-a-heap-can-together-exceed-it.md).
+**Cost.** The merges run on the coordinator's loop, as those of shards do. `fields` is resolved up to three times. Neither was timed.
 
-**What failed.** At first the merged buckets counted too. On 512 MB, a tester, a model, then had 55 of 100 aggregations in one `_msearch` refused, over 4 indices with 80,000 values. So they are not counted: each search holds at most 16 MiB of them, where it held that for each index. Many such searches at once may still exhaust a heap, which nobody has shown.
+**What failed.** At first the merged buckets counted too. On 512 MB, a tester, a model, then had 55 of 100 aggregations in one `_msearch` refused, over 4 indices with 80,000 values. So they do not count against that allowance. They [borrow from the heap's reserve](answers-that-are-built-uncharged-kill-the-coordinator.md#what-was-left-out), up to half of the heap.
 
 **Test.** `LargeAnswersTest.theHitsOfManyIndicesAreNotAllHeldAtOnce` and `theFieldsOfManyIndicesAreCharged`.

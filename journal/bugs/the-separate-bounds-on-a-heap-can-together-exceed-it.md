@@ -1,11 +1,11 @@
 # The separate bounds on a heap can together exceed it
 
-**Partly open.** It followed from adding up the bounds. A flood of large requests of every kind then killed a real node in 20 s.
+**Found by** a developer, a model, who added up the bounds. It has no script. A flood of large requests of every kind then killed a real node in 20 s.
 
-**Cause.** `HeapShare` gives out fifteen sixteenths of the heap. [Other bounds](../../docs/internals/storage.md#the-heap) lie outside it: a sixth for mappings, 23/128 for open segments, and a sixteenth for large queries in each of two roles. Those alone bring a node with every role to about 1.4 heaps, if all are full at once.
+**Cause.** `HeapShare` gave out fifteen sixteenths of the heap. Mappings, open segments, large queries, caches and each part's last large item lay outside it. A first fix held large requests back after a full collection, but no merge, catch-up or put of another coordinator.
 
-**Fix.** [One account](../heap-account.md) holds large requests back once half of the heap is alive. The node outlasts that flood.
+**Fix.** [One table](../heap-account.md) has every bound. Each row has a small part of its own, and borrows the rest from one reserve. Only `HeapAccount` asks the JVM for the heap's size.
 
-**Still open.** The account does not hold back merges, catch-up or the puts that other coordinators send. With mappings and segments at their limits, those could still fill the heap. No case shows it.
+**Cost.** A node with several roles and under 1.75 GB of heap has smaller caches. While the reserve is short, large requests get 429 before any full collection, and a merge or a heavy put may wait for large searches.
 
-**Tests.** `HeapAccountTest`, `HeapWatchTest` and `UploadQueueTest`. `CatalogHeapTest.theCatalogMayTakeOnlyWhatTheSharesLeave` checks only the sum, and is expected to fail.
+**Tests.** `HeapShareTest`, `HeapAccountTest`, `CatalogHeapTest.theCatalogMayTakeOnlyWhatTheSharesLeave`, `UploadQueueTest` and `ManyGroupsTest`.

@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Margin;
 
@@ -167,8 +169,12 @@ final class Call {
               answerShare,
               resources.clock);
       Route route = pass.route();
+      Supplier<CompletableFuture<Response>> handler = () -> exchange.handler().handle(request);
       var response =
-          resources.trees.parse(route, body.length, () -> exchange.handler().handle(request));
+          resources.reports.run(
+              route,
+              pass.endpoint().running,
+              () -> resources.trees.parse(route, body.length, handler));
       parsed = true;
       var _ = response.exceptionally(Renderer::responseTo).thenAccept(this::respond);
     } catch (RuntimeException | StackOverflowError e) {

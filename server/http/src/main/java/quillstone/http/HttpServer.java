@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.HeapShare;
@@ -132,6 +133,11 @@ public final class HttpServer implements AutoCloseable {
   /** It asks for them anew whenever a request has an {@code Origin}. */
   public void showAnswersTo(Supplier<AllowedOrigins> origins) {
     headCheck.showAnswersTo(origins);
+  }
+
+  /** Says what one request about indices or nodes may gather. It is asked for each. */
+  public void weighReportsBy(LongSupplier bytes) {
+    resources.reports.weighBy(bytes);
   }
 
   /** Opens every route to clients. */

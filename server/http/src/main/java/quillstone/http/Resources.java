@@ -35,6 +35,7 @@ final class Resources implements AutoCloseable {
   final ServerClock clock;
   final SocketBeat beat;
   final TreeBudget trees;
+  final ReportBudget reports = new ReportBudget(Allowance.of(HeapShare.REPORTS));
 
   /** The room for the {@link ReadAhead} of all connections. */
   final Allowance readAheadRoom;

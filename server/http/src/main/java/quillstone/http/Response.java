@@ -88,6 +88,10 @@ public record Response(
     return bytes("text/plain; charset=UTF-8", text.getBytes(UTF_8));
   }
 
+  public static Response jsonText(String json) {
+    return bytes(JSON_TYPE, json.getBytes(UTF_8));
+  }
+
   public static Response bytes(String contentType, byte[] bytes) {
     return new Response(200, contentType, Map.of(), bytes.length, out -> out.write(bytes));
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the query string's; any other gets a 400
  * @param early whether it is served before the node is ready, rather than given a 503
  * @param timeout if there is one, a request that no worker has parsed within it gets a 429
+ * @param countsItself whether its handler charges for all that it holds
  */
 public record Route(
     List<String> methods,
@@ -28,7 +29,8 @@ public record Route(
     int maxBodyBytes,
     boolean early,
     Lane lane,
-    @Nullable Timeout timeout) {
+    @Nullable Timeout timeout,
+    boolean countsItself) {
 
   private static final String ANY_PARAMETER = "*";
 
@@ -80,13 +82,15 @@ public record Route(
         Limits.BODY_BYTES,
         false,
         methods.startsWith("GET") ? Lane.READS : Lane.WRITES,
-        null);
+        null,
+        false);
   }
 
   /** Also accepts these parameters, separated by spaces. */
   public Route taking(String names) {
     var all = Set.copyOf(Stream.concat(parameters.stream(), Stream.of(names.split(" "))).toList());
-    return new Route(methods, paths, access, handler, all, maxBodyBytes, early, lane, timeout);
+    return new Route(
+        methods, paths, access, handler, all, maxBodyBytes, early, lane, timeout, countsItself);
   }
 
   /** For a web page, whose address holds its own state and whatever a link to it has added. */
@@ -109,7 +113,8 @@ public record Route(
   /** Also admits callers with this access. */
   public Route orWith(Access other) {
     var all = Stream.concat(access.stream(), Stream.of(other)).toList();
-    return new Route(methods, paths, all, handler, parameters, maxBodyBytes, early, lane, timeout);
+    return new Route(
+        methods, paths, all, handler, parameters, maxBodyBytes, early, lane, timeout, countsItself);
   }
 
   /** Whether it changes nothing, so that it may run beside others or have its answer dropped. */
@@ -118,20 +123,50 @@ public record Route(
   }
 
   public Route withBodyUpTo(int bytes) {
-    return new Route(methods, paths, access, handler, parameters, bytes, early, lane, timeout);
+    return new Route(
+        methods, paths, access, handler, parameters, bytes, early, lane, timeout, countsItself);
   }
 
   public Route in(Lane other) {
     return new Route(
-        methods, paths, access, handler, parameters, maxBodyBytes, early, other, timeout);
+        methods,
+        paths,
+        access,
+        handler,
+        parameters,
+        maxBodyBytes,
+        early,
+        other,
+        timeout,
+        countsItself);
   }
 
   public Route within(Timeout time) {
-    return new Route(methods, paths, access, handler, parameters, maxBodyBytes, early, lane, time);
+    return new Route(
+        methods, paths, access, handler, parameters, maxBodyBytes, early, lane, time, countsItself);
+  }
+
+  /** For a read whose handler charges for all that it holds. See {@link ReportBudget}. */
+  public Route countingItself() {
+    return new Route(
+        methods, paths, access, handler, parameters, maxBodyBytes, early, lane, timeout, true);
+  }
+
+  boolean isReport() {
+    return lane == Lane.READS && !countsItself;
   }
 
   public Route evenBeforeReady() {
     return new Route(
-        methods, paths, access, handler, parameters, maxBodyBytes, true, lane, timeout);
+        methods,
+        paths,
+        access,
+        handler,
+        parameters,
+        maxBodyBytes,
+        true,
+        lane,
+        timeout,
+        countsItself);
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,10 @@ final class RouteTable {
     private final int nameAt;
 
     private final int nameHash;
+
+    /** Only reports are counted. */
+    final AtomicInteger running = new AtomicInteger();
+
     private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
 
     private Endpoint(Route route, String path) {

@@ -152,6 +152,7 @@ public final class Node {
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     ClusterState joined = Membership.awaitJoined(control, machine);
     http.belongTo(ClusterIds.textOf(joined.cluster()));
+    http.weighReportsBy(() -> ReportWeight.of(control.state()));
     http.showAnswersTo(() -> AllowedOrigins.of(new Parameters(control.state().settings())));
     CollectionSpec collection = joined.founding();
 

@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +21,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
@@ -40,6 +44,17 @@ final class FilteredReads {
   /** Of a document that is written between the read and the search. */
   private static final int MAX_TRIES = 8;
 
+  private static final Outcome NO_ROOM =
+      new Outcome.Refused(
+          Outcome.Reason.OVERLOADED, "too many large documents are being read through filters");
+
+  /** It is of the heap, so a process has one. */
+  private static final Allowance ROOM = Allowance.of(HeapShare.FILTERED_READS);
+
+  /** So much is there for small documents while the node's reserve is short. */
+  private static final long LEAST_ROOM_BYTES = 1 << 20;
+
+  private final AtomicLong heldBytes = new AtomicLong();
   private final Index index;
   private final LongSupplier clock;
   private final long deadlineNanos;
@@ -59,7 +74,7 @@ final class FilteredReads {
   /** A document that the filter hides is absent. */
   static CompletableFuture<List<Outcome>> get(
       Index index, List<String> ids, LongSupplier clock, long timeoutNanos) {
-    return new FilteredReads(index, clock, timeoutNanos, FilteredReads::asAbsent).get(ids, 1);
+    return new FilteredReads(index, clock, timeoutNanos, FilteredReads::asAbsent).get(ids);
   }
 
   /**
@@ -79,7 +94,28 @@ final class FilteredReads {
               hidden.accept(read.key().id());
               return new Outcome.Found(read);
             })
-        .get(ids, 1);
+        .get(ids);
+  }
+
+  private CompletableFuture<List<Outcome>> get(List<String> ids) {
+    return get(ids, 1).whenComplete((_, _) -> ROOM.release(heldBytes.get()));
+  }
+
+  /**
+   * Counts what was read, or else refuses every id. Their sizes play no part in that, since a
+   * refusal would then give a hidden document away.
+   */
+  private List<Outcome> hold(List<Outcome> read) {
+    if (ROOM.heldBytes() - heldBytes.get() >= Math.max(LEAST_ROOM_BYTES, ROOM.roomBytes())) {
+      return Collections.nCopies(read.size(), NO_ROOM);
+    }
+    long bytes = 0;
+    for (Outcome outcome : read) {
+      bytes += outcome instanceof Outcome.Found(Change change) ? change.textBytes() : 0;
+    }
+    heldBytes.addAndGet(bytes);
+    ROOM.take(bytes);
+    return read;
   }
 
   private CompletableFuture<List<Outcome>> get(List<String> ids, int tries) {
@@ -119,14 +155,17 @@ final class FilteredReads {
     return index
         .documents()
         .get(ids, leftNanos / 2)
+        .thenApply(this::hold)
         .thenCompose(
             outcomes ->
-                search
-                    .apply(shown, deadlineNanos - leftNanos / 4)
-                    .thenApply(
-                        answer ->
-                            new Screen(outcomes, index.entry().id())
-                                .by(answer, Outcome.Found::new)))
+                outcomes.contains(NO_ROOM)
+                    ? completedFuture(new Screen(outcomes, index.entry().id()))
+                    : search
+                        .apply(shown, deadlineNanos - leftNanos / 4)
+                        .thenApply(
+                            answer ->
+                                new Screen(outcomes, index.entry().id())
+                                    .by(answer, Outcome.Found::new)))
         .thenCompose(
             screen ->
                 screen.outcomes.contains(CHANGED)

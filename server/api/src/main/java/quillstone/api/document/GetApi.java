@@ -42,6 +42,8 @@ public final class GetApi {
       SourceChoice.PARAMETERS + " timeout routing realtime refresh preference";
 
   /** For an id that no document could have, which is no reason to fail the others of an _mget. */
+  private static final byte[] NO_SOURCE = {'{', '}'};
+
   private static final Outcome NONE = new Outcome.Found(Change.absent(new Key(0, "none")));
 
   private final Indices indices;
@@ -55,9 +57,16 @@ public final class GetApi {
       implements Item {
     /** A document of another routing is not the one that was asked for. */
     Outcome from(Outcome read) {
-      return read instanceof Outcome.Found(Change change) && !change.version().answersTo(routing)
-          ? NONE
-          : read;
+      if (!(read instanceof Outcome.Found(Change change))) {
+        return read;
+      }
+      if (!change.version().answersTo(routing)) {
+        return NONE;
+      }
+      // A source that is not shown is not charged, so it must not wait for the other documents.
+      return source.wanted() || change.action() != Action.PUT
+          ? read
+          : new Outcome.Found(new Change(change.key(), change.version(), NO_SOURCE));
     }
   }
 
@@ -72,20 +81,23 @@ public final class GetApi {
                 "/{index}/_doc/{id}",
                 Access.READ,
                 request -> indices.attempt(names -> get(request, names, GetApi::documentOf)))
-            .taking(PARAMETERS),
+            .taking(PARAMETERS)
+            .countingItself(),
         Route.of(
                 "GET",
                 "/{index}/_source/{id}",
                 Access.READ,
                 request -> indices.attempt(names -> get(request, names, GetApi::sourceOf)))
-            .taking(PARAMETERS),
+            .taking(PARAMETERS)
+            .countingItself(),
         Route.of(
                 "GET POST",
                 "/_mget /{index}/_mget",
                 Access.READ,
                 request -> indices.attempt(names -> getMany(request, names, /* latest= */ false)))
             .taking(PARAMETERS)
-            .within(Timeouts.UNPARSED));
+            .within(Timeouts.UNPARSED)
+            .countingItself());
   }
 
   private static CompletableFuture<Response> get(

@@ -10,8 +10,9 @@ public final class TreeResponse {
 
   private TreeResponse() {}
 
+  /** It keeps only the text, which is what the answer is charged for. */
   public static Response of(ObjectNode body) {
-    return small(200, body).expecting(body.toString().length());
+    return Response.jsonText(body.toString());
   }
 
   public static Response small(int status, ObjectNode body) {

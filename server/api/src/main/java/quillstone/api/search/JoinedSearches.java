@@ -56,8 +56,8 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
       shards += part.index.spec().shardCount();
     }
     return CompletableFuture.allOf(merged)
-        .whenComplete((_, _) -> join.release())
-        .thenApplyAsync(_ -> join.answer(), Indices.OFF_LOOP);
+        .thenApplyAsync(_ -> join.answer(), Indices.OFF_LOOP)
+        .whenComplete((_, _) -> join.release());
   }
 
   /**
@@ -67,6 +67,7 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
   private final class Join {
     private final Task.Rank task;
     private final Coverage[] coverages = new Coverage[parts.size()];
+    private final HeldFinding rest = new HeldFinding();
     private Finding.Ranked all;
     private @Nullable Answer refusal;
     private long cutTerms;
@@ -88,13 +89,14 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
     }
 
     private void keep(Finding merged) {
-      release();
-      // Buckets have a limit of their own, and those that are not shown must refuse no search.
+      releaseText();
       long bytes = merged.textBytes() > Finding.SMALL_BYTES ? merged.textBytes() : 0;
       if (merged instanceof Finding.Rejected(String reason)) {
         refuse(new Answer.Rejected(reason));
       } else if (merged.textBytes() > Finding.MAX_TEXT_BYTES) {
         refuse(new Answer.Rejected(Finding.Rejected.TOO_MUCH_TEXT.reason()));
+      } else if (!rest.tryHold(merged.heapBytes() - bytes)) {
+        refuse(HeldFinding.NO_ROOM);
       } else if (bytes > 0 && !ROOM.tryTake(bytes, 0)) {
         refuse(
             new Answer.Overloaded("too many large results are being joined: send fewer at once"));
@@ -116,6 +118,11 @@ record JoinedSearches(List<Part> parts, Gate gate) implements Searches {
     }
 
     synchronized void release() {
+      releaseText();
+      rest.release();
+    }
+
+    private void releaseText() {
       ROOM.release(heldBytes);
       heldBytes = 0;
     }

@@ -58,12 +58,19 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     long graceNanos = Math.min(marginNanos, Margin.USUAL.nanos(timeoutNanos)) / 2;
     long cutoffNanos = request.arrivalNanos() + timeoutNanos - marginNanos;
     var answer = new CompletableFuture<Answer>();
+    var held = new HeldFinding();
     var _ =
         start(parsed, cutoffNanos, others)
             .whenComplete(
                 (done, failure) -> {
                   if (failure == null) {
-                    answer.complete(done);
+                    // It waits for the request's loop, which may have many results to make.
+                    boolean fits =
+                        !(done instanceof Answer.Found found)
+                            || held.tryHold(found.ranked().heapBytes());
+                    if (!answer.complete(fits ? done : HeldFinding.NO_ROOM)) {
+                      held.release();
+                    }
                   } else if (failure.getCause() instanceof ApiException refusal) {
                     answer.completeExceptionally(refusal);
                   }
@@ -80,6 +87,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     Future<?> backstop = backstop(request, search, cutoffNanos + graceNanos, answer);
     return answer.thenApplyAsync(
         done -> {
+          held.release();
           SlowRequests.OF_NODE.note(request, search, done);
           boolean behind = !backstop.cancel(false) && ScrollRun.addedNanos(searches) == 0;
           // Half of the margin is for sending. A result that a pause has made late already

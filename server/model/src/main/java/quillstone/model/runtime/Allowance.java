@@ -18,6 +18,9 @@ public final class Allowance {
   private final HeapAccount account;
   private final AtomicLong heldBytes = new AtomicLong();
 
+  /** The least that it has held since the reserve last covered a loan. Threads may race on it. */
+  private volatile long coveredBytes;
+
   /** One that never borrows, for bytes that a row counts already or has as its own. */
   public Allowance(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -110,7 +113,15 @@ public final class Allowance {
 
   private boolean keepIfCovered(long before, long bytes, long callersBytes) {
     long loanBytes = borrow(before, bytes);
-    if (loanBytes <= 0 || account.covers(loanBytes, Math.max(0, callersBytes))) {
+    if (loanBytes <= 0) {
+      return true;
+    }
+    if (account.covers(loanBytes, Math.max(0, callersBytes))) {
+      coveredBytes = before + bytes;
+      return true;
+    }
+    // Large items that came before the shortage must not leave small ones without any room.
+    if (before + bytes <= coveredBytes + ownBytes) {
       return true;
     }
     release(bytes);
@@ -122,6 +133,9 @@ public final class Allowance {
     long loanBytes = Math.max(before + bytes, ownBytes) - Math.max(before, ownBytes);
     if (loanBytes != 0 && share != null) {
       account.lend(share, loanBytes);
+      if (before + bytes < coveredBytes) {
+        coveredBytes = before + bytes;
+      }
     }
     return loanBytes;
   }

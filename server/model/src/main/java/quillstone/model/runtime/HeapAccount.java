@@ -29,6 +29,9 @@ public final class HeapAccount {
   /** With more alive than the rest, the young generation's quarter is gone. */
   private static final int YOUNG_PART = 4;
 
+  /** Loans of this part of the heap, such as those of a few reports, are not worth a wait. */
+  private static final int NEGLIGIBLE_PART = 32;
+
   private static final long ENDLESS_BYTES = Long.MAX_VALUE / 4;
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -119,7 +122,7 @@ public final class HeapAccount {
   boolean covers(long moreBytes, long earlierBytes) {
     boolean covered =
         freeBytes() >= 0
-            || (lentBytes.get() - moreBytes <= earlierBytes
+            || (lentBytes.get() - moreBytes <= earlierBytes + negligibleBytes()
                 && (earlierBytes > 0 || unseenBytes == 0));
     if (!covered) {
       noteCrowded();
@@ -150,9 +153,13 @@ public final class HeapAccount {
     boolean begins =
         anyway
             || freeBytes() + awaitedBytes >= moreBytes
-            || passingBytes() - awaitedBytes <= earlierBytes;
+            || passingBytes() - awaitedBytes <= earlierBytes + negligibleBytes();
     awaitedBytes -= begins ? moreBytes : 0;
     return begins;
+  }
+
+  private long negligibleBytes() {
+    return plan.heapBytes() / NEGLIGIBLE_PART;
   }
 
   private long passingBytes() {

@@ -43,6 +43,8 @@ public enum HeapShare {
   CONTROL_LINKS(INBOUND, 2, 2),
   SEARCH_LINKS(PASSING, 1, 6),
   BULK_LINKS(INBOUND, 1, 10),
+  /** Large messages that have arrived, and wait for their loop. */
+  RECEIVED(INBOUND, 0, 32),
 
   /**
    * Requests' bodies, from the socket until they are answered. The coordinator bounds these same
@@ -55,6 +57,10 @@ public enum HeapShare {
   TREES(PASSING, 0, 60, COORDINATOR),
   /** Documents that are being read by id. */
   READS(PASSING, 2, 16, COORDINATOR),
+  /** Those that wait for a search to apply their alias's filter. */
+  FILTERED_READS(PASSING, 0, 16, COORDINATOR),
+  /** What requests about indices and nodes gather. */
+  REPORTS(PASSING, 0, 32),
   /** Documents that updates are being merged into, or that their answers will show. */
   UPDATES(INBOUND, 0, 4, COORDINATOR),
   /** The pages of jobs. */
@@ -63,9 +69,11 @@ public enum HeapShare {
   LARGE_QUERIES(PASSING, 0, 16, COORDINATOR),
   /** Large findings of shards that are being merged. */
   MERGED_FINDINGS(PASSING, 0, 6, COORDINATOR, RELAY),
-  /** Those of indices that wait for the search's other indices. */
+  /** The hits' text of indices that wait for the search's other indices. */
   JOINED_FINDINGS(PASSING, 0, 16, COORDINATOR),
-  /** Those that wait for the rest of their {@code _msearch}. */
+  /** The rest of what searches have found, until their results are made of it. */
+  GATHERED_FINDINGS(PASSING, 0, 128, COORDINATOR),
+  /** Results that wait for the rest of their {@code _msearch}. */
   WAITING_FINDINGS(PASSING, 0, 2, COORDINATOR),
   /** Answers, from their first part until their last byte has left. Searches have half. */
   RESPONSES(PASSING, 3, 32, COORDINATOR),

@@ -59,6 +59,10 @@ public final class WireReader {
     return (int) count;
   }
 
+  public int remainingBytes() {
+    return buffer.remaining();
+  }
+
   public byte[] bytes() {
     byte[] value = new byte[count()];
     buffer.get(value);

@@ -51,7 +51,20 @@ class HeapAccountTest {
   }
 
   @Test
+  void evenIfLargeOnesOfThatRowCameFirst() {
+    assertThat(reads.tryTake(10 * MB, 0)).isTrue();
+    merges.take(2 * reserve);
+
+    assertThat(reads.tryTake(MB, 0)).isTrue();
+    assertThat(reads.tryTake(MB, 0)).isTrue();
+    assertThat(reads.tryTake(1, 0)).isFalse();
+    reads.release(10 * MB);
+    assertThat(reads.tryTake(10 * MB, 0)).as("the large one's place is gone").isFalse();
+  }
+
+  @Test
   void aLoneItemMayHaveMoreThanTheReserveAndGrow() {
+    allowanceOf(HeapShare.REPORTS).take(MB);
     assertThat(searches.tryTake(reserve + 1, 0)).isTrue();
     assertThat(searches.tryTake(MB, reserve + 1)).isTrue();
     assertThat(uploads.tryBorrow(5 * MB, 0)).isFalse();
@@ -99,8 +112,9 @@ class HeapAccountTest {
   }
 
   @Test
-  void aHeavyPutDoesNotWaitForTheUploadsThatWaitForIt() {
+  void aHeavyPutWaitsNeitherForTheUploadsThatWaitForItNorForATrifle() {
     uploads.take(reserve);
+    allowanceOf(HeapShare.REPORTS).take(MB);
     var polls = new AtomicInteger();
 
     heavyPut.await(50 * MB, 0, () -> polls.incrementAndGet() > 0);

@@ -19,6 +19,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
@@ -53,6 +55,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   private static final long MAX_CONTROL_BYTES = Math.min(1 << 20, Lane.CONTROL.share.bytes() / 16);
 
+  private static final int UNCOUNTED_BYTES = 64 << 10;
+
+  private final Allowance received = Allowance.of(HeapShare.RECEIVED);
   private final NodeId self;
   private final SocketThreads threads;
   private final AddressBook addresses;
@@ -270,8 +275,30 @@ public final class TcpNetwork implements Network, AutoCloseable {
       dropped.increment(); // This node lacks the role, or is still starting it.
     } else if (pairing != null && listener.loop instanceof ThreadLoop loop) {
       pairing.deliver(loop, listener.read(from, frame));
+    } else if (frame.remainingBytes() > UNCOUNTED_BYTES) {
+      deliverLarge(listener, from, frame);
     } else {
       listener.loop.execute(listener.read(from, frame));
     }
+  }
+
+  /**
+   * Each sender bounds only its own messages. While a loop lags behind many of them, further large
+   * ones are lost as if on the way, except for the controllers' and urgent ones.
+   */
+  private void deliverLarge(Listener<?> listener, NodeId from, WireReader frame) {
+    int bytes = frame.remainingBytes();
+    if (received.heldBytes() >= received.limitBytes()
+        && Lane.of(listener.protocol) != Lane.CONTROL) {
+      dropped.increment();
+      return;
+    }
+    Runnable delivery = listener.read(from, frame);
+    received.take(bytes);
+    listener.loop.execute(
+        () -> {
+          received.release(bytes);
+          delivery.run();
+        });
   }
 }

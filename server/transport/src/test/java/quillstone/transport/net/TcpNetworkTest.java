@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
 import quillstone.testkit.net.Loopback;
@@ -143,6 +144,41 @@ class TcpNetworkTest {
     }
     b.send(a, -1);
     assertThat(a.next()).isEqualTo(-1);
+  }
+
+  @Test
+  void largeMessagesThatWaitForALoopAreBounded() throws Exception {
+    Peer b = new Peer("b", freeAddress());
+    Peer a = knowing(b);
+    a.reach(b, 0);
+    var payload = new byte[1 << 20];
+    long fitting = Math.ceilDiv(HeapShare.RECEIVED.bytes(), payload.length);
+    var stall = new CompletableFuture<Void>();
+    loop.execute(stall::join);
+    try {
+      for (int i = 0; i < fitting + 3; i++) {
+        a.network.port(NOTES).send(b.id, new Note(1, payload));
+        while (a.meters.get("quillstone.network.queued.bytes").tag("lane", "bulk").gauge().value()
+            > 0) {
+          Thread.sleep(1);
+        }
+      }
+      var dropped = b.meters.counter("quillstone.network.dropped");
+      while (dropped.count() < 3) {
+        Thread.sleep(1);
+      }
+      a.send(b, 2);
+    } finally {
+      stall.complete(null);
+    }
+
+    int large = 0;
+    for (int number = b.next(); number != 2; number = b.next()) {
+      large += number;
+    }
+    assertThat(large).isEqualTo(fitting);
+    a.network.port(NOTES).send(b.id, new Note(3, payload));
+    assertThat(b.next()).isEqualTo(3);
   }
 
   @Test
