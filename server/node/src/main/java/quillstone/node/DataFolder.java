@@ -25,6 +25,7 @@ import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
 import quillstone.model.schema.ControllerFolders;
+import quillstone.model.schema.ControllerFolders.Past;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 import quillstone.store.StoreSettings;
@@ -51,11 +52,13 @@ public final class DataFolder implements AutoCloseable {
   private static final String OWNER = "owner";
   private static final String NUMBER = "number";
   private static final String SPARE_NUMBER = "number-spare";
+  private static final String COPIED = "copied";
   private static final String MEMBERSHIP = "membership";
 
   private final Path root;
   private final FileChannel lock;
   private final long number;
+  private final Past past;
 
   DataFolder(Path root, NodeId owner) throws IOException {
     this.root = root;
@@ -66,6 +69,7 @@ public final class DataFolder implements AutoCloseable {
       throw new IOException("another process is using the data folder " + root);
     }
     try {
+      past = recallPast();
       BadSectors.zeroInEach(smallFiles(), StoreSettings.BAD_SECTOR_AGE);
       number = readOrDrawNumber(root);
       claim(root.resolve(OWNER), owner);
@@ -92,6 +96,22 @@ public final class DataFolder implements AutoCloseable {
                 MemoryFile.in(membership())));
     files.addAll(ControllerFiles.smallOnesIn(raft()));
     return files;
+  }
+
+  /** Call it before any file is written. Only a folder of an earlier release has no spare number. */
+  private Past recallPast() throws IOException {
+    if (!Files.isDirectory(raft())) {
+      return Past.NEW;
+    }
+    if (!Files.exists(root.resolve(SPARE_NUMBER)) && CopiedFiles.areAllIn(raft())) {
+      DurableFiles.replace(root.resolve(COPIED), new byte[0]);
+    }
+    return Files.exists(root.resolve(COPIED)) ? Past.COPIED : Past.USED_HERE;
+  }
+
+  /** Whether it was copied here after an earlier release had last run on it. */
+  boolean isCopyOfOlder() {
+    return past == Past.COPIED;
   }
 
   /** Call it before the owner is written, since only an earlier release's folder has that alone. */
@@ -152,7 +172,7 @@ public final class DataFolder implements AutoCloseable {
     Object inode = Files.getAttribute(root.resolve("lock"), "unix:ino");
     String where = address + " " + root.toRealPath() + " " + inode;
     return new ControllerFolders.Folder(
-        number, UUID.nameUUIDFromBytes(where.getBytes(UTF_8)).getLeastSignificantBits());
+        number, UUID.nameUUIDFromBytes(where.getBytes(UTF_8)).getLeastSignificantBits(), past);
   }
 
   Path root() {

@@ -24,6 +24,8 @@ import quillstone.client.Client;
 import quillstone.client.ClientOptions;
 import quillstone.client.Request;
 import quillstone.client.Response;
+import quillstone.control.state.Batons;
+import quillstone.control.state.Batons.Baton;
 import quillstone.model.document.Write;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
@@ -43,6 +45,8 @@ final class HttpStandbyLinks implements StandbyLinks {
   private static final Duration LONGEST_CALL = Duration.ofSeconds(10);
 
   private static final int MAX_REASON_CHARS = 300;
+
+  private static final String UNKNOWN_TO_0_6 = "status 400: no handler found";
 
   /** The standbys of one cluster share a client. */
   private record Site(List<String> urls, String certificate, String key, String cluster) {
@@ -105,6 +109,20 @@ final class HttpStandbyLinks implements StandbyLinks {
   }
 
   @Override
+  public CompletableFuture<Holding> offer(Standby.Link link, Baton baton, long timeoutNanos) {
+    String target = target(link, "/baton") + "&token=" + baton.token() + "&previous=" + baton.previous();
+    return answerTo(link, Request.read(target, "{}".getBytes(UTF_8)), timeoutNanos)
+        .handle(
+            (response, failure) -> {
+              Optional<String> obstacle = obstacleIn(response, failure);
+              if (obstacle.isEmpty()) {
+                return Holding.of(response.json().path("token").asLong());
+              }
+              return obstacle.get().startsWith(UNKNOWN_TO_0_6) ? Holding.of(Batons.NO_TOKEN) : Holding.unknown(obstacle.get());
+            });
+  }
+
+  @Override
   public void keepOnly(List<Standby.Link> links) {
     outboxes.keySet().retainAll(Set.copyOf(links));
     Set<Site> wanted = links.stream().map(Site::new).collect(Collectors.toSet());
@@ -128,14 +146,17 @@ final class HttpStandbyLinks implements StandbyLinks {
 
   private CompletableFuture<Optional<String>> call(
       Standby.Link link, Request request, long timeoutNanos) {
+    return answerTo(link, request, timeoutNanos).handle(HttpStandbyLinks::obstacleIn);
+  }
+
+  private CompletableFuture<Response> answerTo(Standby.Link link, Request request, long timeoutNanos) {
     long nanos = Math.min(timeoutNanos, LONGEST_CALL.toNanos());
     // Setting up TLS takes too long for a loop.
     return clients
         .computeIfAbsent(
             new Site(link), site -> CompletableFuture.supplyAsync(site::open, Indices.OFF_LOOP))
         .thenCompose(client -> client.send(request.withTimeout(Duration.ofNanos(nanos))))
-        .orTimeout(nanos, NANOSECONDS)
-        .handle(HttpStandbyLinks::obstacleIn);
+        .orTimeout(nanos, NANOSECONDS);
   }
 
   /** A 200 from anything but the cluster, such as a proxy's page, confirms nothing. */
@@ -145,7 +166,7 @@ final class HttpStandbyLinks implements StandbyLinks {
       Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
       return Optional.of(
           cause == null || cause instanceof TimeoutException
-              ? StandbyOutbox.LATE
+              ? LATE
               : shortened(String.valueOf(cause.getMessage())));
     }
     try {

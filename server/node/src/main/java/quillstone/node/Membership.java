@@ -22,7 +22,6 @@ import quillstone.control.log.Standing;
 import quillstone.control.state.CatalogHeap;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.ControllerSet;
-import quillstone.control.state.OffsiteCommand;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -103,7 +102,7 @@ final class Membership {
     client.useFolder(machine.folder().number());
     if (config.self().has(Role.CONTROLLER)) {
       var folder = machine.folder().describe(config.self().address());
-      FolderReporter.start(loop, client, new OffsiteCommand.Locate(config.self().id(), folder));
+      FolderReporter.start(loop, client, config.self().id(), folder);
     }
     client.reportHeap(HeapAccount.processBytes());
     var _ =

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import quillstone.model.document.Write;
 import quillstone.records.api.HeldStandbyApi;
+import quillstone.records.lineage.StandbyLinks;
 
 /**
  * The takedowns on their way to one standby. Few requests are out at once, and what comes meanwhile
@@ -19,8 +20,6 @@ import quillstone.records.api.HeldStandbyApi;
 final class StandbyOutbox {
   /** A takedown waits for a sixteenth of a round trip, or so, once all are out. */
   static final int MAX_REQUESTS = 16;
-
-  static final String LATE = "no answer in time";
 
   /** Takedowns of one call that fit a request. */
   private record Piece(
@@ -38,7 +37,7 @@ final class StandbyOutbox {
     this.sender = sender;
   }
 
-  /** See {@link quillstone.records.lineage.StandbyLinks#give}. */
+  /** See {@link StandbyLinks#give}. */
   CompletableFuture<Optional<String>> give(List<Write> takedowns, long timeoutNanos) {
     CompletableFuture<Optional<String>> all = CompletableFuture.completedFuture(Optional.empty());
     for (int from = 0, to = 0; from < takedowns.size(); from = to) {
@@ -50,7 +49,7 @@ final class StandbyOutbox {
       add(new Piece(takedowns.subList(from, to), bytes, obstacle));
       all =
           all.thenCombine(
-              obstacle.completeOnTimeout(Optional.of(LATE), timeoutNanos, NANOSECONDS),
+              obstacle.completeOnTimeout(Optional.of(StandbyLinks.LATE), timeoutNanos, NANOSECONDS),
               (one, other) -> one.or(() -> other));
     }
     sendWaiting();

@@ -2,14 +2,17 @@ package quillstone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
@@ -41,6 +44,24 @@ class DataFolderTest {
       Files.write(folder.resolve(name), bytes);
 
       assertThat(numberAtAStart()).isEqualTo(number);
+    }
+  }
+
+  /** A copy's files have earlier times than their folder, or those of the copying. */
+  @ParameterizedTest
+  @CsvSource({"-60000, true", "100, true", "60000, false"})
+  void aLogOfRelease06IsACopyUnlessItWasWrittenHere(long millisAfterBirth, boolean copied) throws IOException {
+    Path raft = Files.createDirectory(folder.resolve("raft"));
+    Path log = Files.createFile(raft.resolve("entries"));
+    var birth = (FileTime) Files.getAttribute(raft, "creationTime");
+    Files.setLastModifiedTime(log, FileTime.fromMillis(birth.toMillis() + millisAfterBirth));
+    assumeFalse(Files.getAttribute(log, "creationTime").equals(Files.getLastModifiedTime(log)));
+
+    for (int start = 0; start < 2; start++) {
+      try (var opened = new DataFolder(folder, new NodeId("n2"))) {
+        assertThat(opened.isCopyOfOlder()).isEqualTo(copied);
+      }
+      Files.setLastModifiedTime(log, FileTime.fromMillis(birth.toMillis() + 90_000));
     }
   }
 

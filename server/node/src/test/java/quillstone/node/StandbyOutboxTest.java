@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
+import quillstone.records.lineage.StandbyLinks;
 import quillstone.records.api.HeldStandbyApi;
 
 class StandbyOutboxTest {
@@ -65,7 +66,7 @@ class StandbyOutboxTest {
       var _ = outbox.give(takedowns(1, 1), HOURS.toNanos(1));
     }
 
-    assertThat(outbox.give(takedowns(1, 1), 1).join()).contains(StandbyOutbox.LATE);
+    assertThat(outbox.give(takedowns(1, 1), 1).join()).contains(StandbyLinks.LATE);
     out.getFirst().obstacle.complete(Optional.empty());
     assertThat(out).hasSize(StandbyOutbox.MAX_REQUESTS);
   }

@@ -62,6 +62,26 @@ class StandbyDrillsTest {
       case 1 -> drill.fence();
       default -> drill.loseTheFirstSite();
     }
+    assertThat(drill.sites.isSuspended()).as("no fault makes it pass for a clone").isFalse();
+  }
+
+  @Test
+  void aClusterThatStartsBehindItsStandbysBatonSendsItNothing() {
+    var sites = new TwoSites(new Dice(new SplittableRandom(1)));
+    sites.await(sites.setStandby(true));
+    sites.runUntil(() -> sites.held().whole(), 20 * SECONDS);
+    sites.runFor(5 * SECONDS);
+    List.of(X, Y).forEach(sites.first::crash);
+    sites.runFor(SECONDS);
+    sites.passBatonAsAnother();
+
+    List.of(X, Y).forEach(sites.first.cluster::start);
+    sites.runUntil(() -> sites.isUp(sites.first, X), 20 * SECONDS);
+
+    assertThat(sites.await(sites.takeDown(X, "real", "drill"))).isInstanceOf(Outcome.Unknown.class);
+    sites.runFor(20 * SECONDS);
+    assertThat(sites.isSuspended()).isTrue();
+    assertThat(sites.offsite()).isEmpty();
   }
 
   @Test

@@ -7,7 +7,10 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.ControlClient;
+import quillstone.control.state.Batons.Baton;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.LineageIdentities;
 import quillstone.control.state.OffsiteCommand;
@@ -33,7 +38,9 @@ import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Standby;
 import quillstone.model.store.CollectionAdmin;
+import quillstone.records.lineage.BatonExchange;
 import quillstone.records.lineage.CollectionService;
+import quillstone.records.lineage.GuardedLinks;
 import quillstone.records.lineage.StandbyInbox;
 import quillstone.records.lineage.StandbyLinks;
 import quillstone.records.listing.Page;
@@ -72,7 +79,7 @@ final class TwoSites {
         new Script(
             Shape.withDefaults(3, 1),
             cluster -> {
-              cluster.linkBy(Link::new);
+              cluster.linkBy(this::guardedLink);
               new ErasureWatch(cluster, Duration.ofSeconds(2));
             });
     await(create(first, "real", 2));
@@ -88,6 +95,17 @@ final class TwoSites {
 
   CompletableFuture<?> setStandby(boolean required) {
     return order(first, new OffsiteCommand.SetStandby(memberOf("real").id(), "b", LINK, required));
+  }
+
+  boolean isSuspended() {
+    return catalog(first).offsite().standbys().stream().anyMatch(Standby::isSuspended);
+  }
+
+  /** As a clone of the first site would, which has just drawn the next token. */
+  void passBatonAsAnother() {
+    var inbox = new StandbyInbox(service(second, X));
+    long known = await(inbox.offer(entry(second, "held"), Baton.NONE));
+    var _ = await(inbox.offer(entry(second, "held"), new Baton(1, known, 0)));
   }
 
   CompletableFuture<?> dropStandby() {
@@ -183,6 +201,13 @@ final class TwoSites {
     return future.join();
   }
 
+  private StandbyLinks guardedLink(Loop loop, ControlClient control) {
+    var link = new Link(loop);
+    InstantSource clock = () -> Instant.EPOCH.plusNanos(loop.nanos());
+    var batons = new BatonExchange(link, control, clock, loop.random()::nextLong);
+    return new GuardedLinks(link, () -> control.state().catalog(), batons, loop, null);
+  }
+
   private CompletableFuture<?> order(Script site, OffsiteCommand command) {
     return service(site, X).give(new CollectionCommand.OnOffsite(command), Requester.INSIDE);
   }
@@ -216,6 +241,13 @@ final class TwoSites {
     @Override
     public CompletableFuture<Optional<String>> release(Standby.Link link, long timeoutNanos) {
       return call(StandbyInbox::release, timeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<Holding> offer(Standby.Link link, Baton baton, long timeoutNanos) {
+      var token = new AtomicLong();
+      return call((inbox, index) -> inbox.offer(index, baton).thenAccept(token::set), timeoutNanos)
+          .thenApply(obstacle -> new Holding(token.get(), obstacle));
     }
 
     private CompletableFuture<Optional<String>> call(

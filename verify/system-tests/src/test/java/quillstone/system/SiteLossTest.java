@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
 import static quillstone.system.harness.RunningCluster.PATIENCE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,30 +76,75 @@ class SiteLossTest {
       addStandby(first, "archive");
       var calls = new JsonCalls(first.http("n1"));
       calls.ok("POST /archive/_takedown/real", "");
+      Path backup = folder.resolve("real-backup");
+      Path list = folder.resolve("real-list");
+      run(first, "archive", "backup", backup).expectSuccess();
+      run(first, "archive", "receipts", "--out", list).expectSuccess();
       first.names().forEach(first::stop);
       for (String node : first.names()) {
         Path original = Files.move(first.data(node), folder.resolve("original-" + node));
         Program.run("cp", "-a", original, first.data(node)).expectSuccess();
       }
+      startACopyThatSendsNothing(first, "drill");
+      Path ofDrill = folder.resolve("drill-list");
+      assertThat(run(first, "archive", "receipts", "--out", list).output()).contains("another copy");
+      run(first, "archive", "receipts", "--out", ofDrill).expectSuccess();
+      assertThat(run(second, "back", "restore", backup, "--takedowns", ofDrill).output())
+          .contains("different copies");
+      resume(first, "drill");
+      run(first, "archive", "receipts", "--out", list).expectSuccess();
+
+      // A clone of whole disks has the same paths, addresses and inodes.
+      first.names().forEach(first::stop);
+      for (String node : first.names()) {
+        Program.run("cp", "-a", first.data(node), folder.resolve("clone-" + node)).expectSuccess();
+      }
       first.names().forEach(first::launch);
-      await()
-          .atMost(PATIENCE)
-          .ignoreExceptions()
-          .until(() -> first.http("n1").get("/_standby").text().contains("suspended, since"));
-
-      await()
-          .atMost(PATIENCE)
-          .until(
-              () -> calls.send("POST /archive/_takedown/drill", "").text().contains("suspended"));
-      String held = calls.http().get("/_standby").json().at("/standbys/0/link/index").asText();
-      assertThat(run(second, held, "receipts").expectSuccess())
-          .contains("real")
-          .doesNotContain("drill");
-      assertThat(run(first, "archive", "standby", "remove", "b").exitCode()).isOne();
-
-      addStandby(first, "archive");
-      assertThat(run(second, held, "receipts").expectSuccess()).contains("drill");
+      for (int tokens = 0; tokens < 3; tokens++) {
+        long last = tokenOf(first);
+        await().atMost(PATIENCE).until(() -> tokenOf(first) != last);
+      }
+      first.names().forEach(first::stop);
+      for (String node : first.names()) {
+        Program.run("find", first.data(node), "-mindepth", 1, "!", "-path", first.data(node).resolve("lock"), "-delete").expectSuccess();
+        Program.run("cp", "-aT", folder.resolve("clone-" + node), first.data(node)).expectSuccess();
+      }
+      startACopyThatSendsNothing(first, "clone");
+      assertThat(run(first, "archive", "receipts", "--out", list).output()).contains("another copy");
+      resume(first, "clone");
     }
+  }
+
+  private static void startACopyThatSendsNothing(RunningCluster copy, String id) {
+    copy.names().forEach(copy::launch);
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(() -> standbyOf(copy).path("suspended").asBoolean());
+    await()
+        .atMost(PATIENCE)
+        .until(() -> copy.http("n1").post("/archive/_takedown/" + id, "").text().contains("suspended"));
+    assertThat(offsite(copy)).contains("\"real\"").doesNotContain(id);
+    assertThat(run(copy, "archive", "standby", "remove", "b").exitCode()).isOne();
+  }
+
+  private static void resume(RunningCluster copy, String id) {
+    addStandby(copy, "archive");
+    assertThat(offsite(copy)).contains(id);
+  }
+
+  private static String offsite(RunningCluster first) {
+    return run(second, standbyOf(first).at("/link/index").asText(), "receipts").expectSuccess();
+  }
+
+  /** The one that its standby holds, which an offer of none leaves as it is. */
+  private static long tokenOf(RunningCluster first) {
+    JsonNode standby = await().atMost(PATIENCE).ignoreExceptions().until(() -> standbyOf(first), JsonNode::isObject);
+    return new JsonCalls(second.http("n1")).ok("POST /" + standby.at("/link/index").asText() + "/_held/baton", "").required("token").asLong();
+  }
+
+  private static JsonNode standbyOf(RunningCluster first) {
+    return first.http("n1").get("/_standby").json().at("/standbys/0");
   }
 
   private static void addStandby(RunningCluster first, String index) {

@@ -106,6 +106,7 @@ public final class BackupCommand implements Callable<Integer> {
           export.origin().cluster()
               + " "
               + export.indexUuid()
+              + (export.origin().copy() == null ? "" : " " + export.origin().copy())
               + (base == null ? "" : " " + base.manifest().fingerprint());
       int shards = session.get("/_refresh").json().required("_shards").required("total").asInt();
       var notes = new BackupFolder.Note[shards];

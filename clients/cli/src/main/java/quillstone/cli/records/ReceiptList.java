@@ -159,6 +159,11 @@ record ReceiptList(
       throws IOException {
     Origin ofList = seal.origin();
     Origin ofBackup = backup.origin();
+    if (ofList != null && ofBackup != null && ofList.hasPartedFrom(ofBackup) && !ofSuccessor) {
+      throw new IOException(
+          "%s and the backup are of different copies of the cluster's data folders, and neither knows of the other's takedowns. If one was a drill, use the real cluster's files. If the cluster was moved in between, add --list-of-successor"
+              .formatted(file));
+    }
     // The first release recorded no restores, so a cluster that has one gave none of its backups.
     if (ofList == null
         || (ofBackup == null

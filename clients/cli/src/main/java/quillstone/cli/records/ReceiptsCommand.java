@@ -200,6 +200,14 @@ public final class ReceiptsCommand implements Callable<Integer> {
             first.set(id);
           }
         });
+    // The original may replace what a copy has written, but must not be told to take that down.
+    if (ofEarlier != null
+        && ofEarlier.hasPartedFrom(written.origin)
+        && (written.origin.copy() != null || lost.get() > 0)) {
+      throw new IOException(
+          earlier
+              + " was left as it is, since it is the list of another copy of this cluster's data folders. Give a drill a file of its own. If this is the real cluster, as after a move, put that file aside, and take a new backup");
+    }
     if (lost.get() > 0) {
       throw new IOException(
           Terminal.safe(

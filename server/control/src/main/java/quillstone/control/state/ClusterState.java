@@ -42,6 +42,7 @@ public final class ClusterState {
   private final Map<NodeId, Long> folders;
   private final @Nullable ControllerSet controllers;
   private final @Nullable Ancestry ancestry;
+  private final Batons batons;
   private final Groups groups;
   private final Map<String, String> settings;
   private final @Nullable SigningKey signingKey;
@@ -71,6 +72,7 @@ public final class ClusterState {
     this.folders = Map.of();
     this.controllers = null;
     this.ancestry = null;
+    this.batons = Batons.NONE;
     this.groups = groups;
     this.settings = Map.of();
     this.signingKey = null;
@@ -99,6 +101,7 @@ public final class ClusterState {
     this.leaving = delta.leaving();
     this.controllers = delta.controllers();
     this.ancestry = delta.ancestry();
+    this.batons = requireNonNullElse(delta.batons(), before.batons);
     this.folders = delta.folders().isEmpty() ? before.folders : before.foldersAfter(delta);
     this.settings = delta.settings();
     this.signingKey =
@@ -185,6 +188,11 @@ public final class ClusterState {
   /** Null unless a loss has been accepted. */
   public @Nullable Ancestry ancestry() {
     return ancestry;
+  }
+
+  /** Only a coordinator's are current. */
+  public Batons batons() {
+    return batons;
   }
 
   Map<NodeId, Long> folders() {

@@ -149,6 +149,14 @@ public sealed interface Command {
   @Tag(72)
   record SetControllers(List<NodeId> seen, List<NodeId> wanted) implements Command {}
 
+  /** Replaces a standby's baton, if that still has the token which its sender has seen. */
+  @Tag(80)
+  record PassBaton(String link, long seen, Batons.Baton next) implements Command {}
+
+  /** Has a held standby take this baton's token, if the one that it has fits. */
+  @Tag(81)
+  record KeepBaton(int index, Batons.Baton baton) implements Command {}
+
   /** Removes a node that holds nothing. If it returns, the leader drains it again. */
   @Tag(5005)
   record Forget(NodeId node) implements Command {}

@@ -37,6 +37,7 @@ public final class CommandVersions {
               : FeatureVersion.LATE_JOIN;
       case Command.DrainAll _, Command.ChangeHolds _ -> FeatureVersion.ROLLOUTS;
       case Command.SetControllers _ -> FeatureVersion.CONTROLLER_SETS;
+      case Command.PassBaton _, Command.KeepBaton _ -> FeatureVersion.BATONS;
       case Command.Adopt _ -> FeatureVersion.KEPT_CATALOG;
       case Command.AdoptLate _ -> FeatureVersion.ANCESTRY;
       case Command.OnCollections on -> firstFor(on.command());
@@ -68,6 +69,7 @@ public final class CommandVersions {
           on.command() instanceof OffsiteCommand.Supplied
                   || on.command() instanceof OffsiteCommand.Locate
                   || on.command() instanceof OffsiteCommand.NoteGathered
+ || on.command() instanceof OffsiteCommand.Outrun
               ? FeatureVersion.COVERAGE
               : FeatureVersion.OFFSITE;
       case CollectionCommand.Route _ -> FeatureVersion.ROUTED_ORDER;

@@ -31,6 +31,7 @@ import quillstone.model.wire.Added;
  * @param leaving all the processes that have leave to stop, changed or not
  * @param omissions null if the catalog is whole, or absent
  * @param ancestry changed or not, and null unless a loss has been accepted
+ * @param batons null if they have not changed, or the node is no coordinator
  */
 public record Delta(
     long cluster,
@@ -54,7 +55,8 @@ public record Delta(
     @Added(44) @Nullable ControllerSet controllers,
     @Added(45) List<Long> leaving,
     @Added(46) @Nullable Omissions omissions,
-    @Added(47) @Nullable Ancestry ancestry) {
+    @Added(47) @Nullable Ancestry ancestry,
+    @Added(48) @Nullable Batons batons) {
   /** One of a cluster in which no node is being drained. */
   public Delta(
       long cluster,
@@ -94,6 +96,7 @@ public record Delta(
         Map.of(),
         null,
         List.of(),
+        null,
         null,
         null);
   }

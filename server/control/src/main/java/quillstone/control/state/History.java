@@ -56,6 +56,7 @@ public final class History {
   private long catalogChangedAt;
   private long restoreChangedAt;
   private long keyAdoptedAt;
+  private long batonsChangedAt;
   private long formerHoldersChangedAt;
 
   /** A node from before this needs the whole list of members, to see who is no longer on it. */
@@ -74,6 +75,7 @@ public final class History {
     restoreChangedAt = position.index();
     keyAdoptedAt = position.index();
     formerHoldersChangedAt = position.index();
+    batonsChangedAt = position.index();
   }
 
   public Position position() {
@@ -105,6 +107,9 @@ public final class History {
     }
     if (before.signingKey() == null && after.signingKey() != null) {
       keyAdoptedAt = position.index();
+    }
+    if (!before.batons().equals(after.batons())) {
+      batonsChangedAt = position.index();
     }
     if (!before.holds().equals(after.holds())) {
       leaves(after).forEach(leave -> affected.add(new NodeId(leave.name())));
@@ -148,7 +153,8 @@ public final class History {
         ledger.controllers(),
         leaves(ledger).map(Hold::process).toList(),
         omissions,
-        ledger.ancestry());
+        ledger.ancestry(),
+        complete && batonsChangedAt > seen ? ledger.changedBatons() : null);
   }
 
   private static Stream<Hold> leaves(Ledger ledger) {

@@ -94,7 +94,7 @@ public record KeptState(
 
   /**
    * A new field must not delay its put, and the stores have it too. A bundle that is forgotten is
-   * sent again, a hold is soon over, and the controllers are those of the log that survives.
+   * sent again, a hold or a baton is soon over, and the controllers are those of the log that survives.
    */
   public static Need needOf(Command command) {
     return switch (command) {
@@ -106,6 +106,8 @@ public record KeptState(
           Command.SettleBundle _,
           Command.AdoptSigningKey _,
           Command.ChangeHolds _,
+          Command.PassBaton _,
+          Command.KeepBaton _,
           Command.SetControllers _ ->
           Need.NONE;
       case Command.Drain _, Command.DrainAll _ -> Need.IF_POSSIBLE;

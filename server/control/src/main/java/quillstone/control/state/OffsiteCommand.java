@@ -52,11 +52,15 @@ public sealed interface OffsiteCommand {
   @Tag(8)
   record Supplied(long view, List<Integer> members) implements OffsiteCommand {}
 
-  /** Tells every standby's record on which folder a controller runs. */
+  /** Tells the cluster's record, and every standby's, on which folder one of the controllers runs. */
   @Tag(9)
-  record Locate(NodeId node, ControllerFolders.Folder folder) implements OffsiteCommand {}
+  record Locate(NodeId node, ControllerFolders.Folder folder, List<NodeId> controllers) implements OffsiteCommand {}
 
   /** Says that a backup of the index has been completed from parts. Twice does no harm. */
   @Tag(10)
   record NoteGathered(int index) implements OffsiteCommand {}
+
+  /** Suspends a standby that holds another cluster's token, if this one's is still as given. */
+  @Tag(11)
+  record Outrun(String link, long token) implements OffsiteCommand {}
 }

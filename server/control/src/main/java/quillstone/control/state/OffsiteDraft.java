@@ -19,13 +19,17 @@ import quillstone.control.state.OffsiteCommand.Hold;
 import quillstone.control.state.OffsiteCommand.Locate;
 import quillstone.control.state.OffsiteCommand.NoteBackup;
 import quillstone.control.state.OffsiteCommand.NoteGathered;
+import quillstone.control.state.OffsiteCommand.Outrun;
 import quillstone.control.state.OffsiteCommand.Release;
 import quillstone.control.state.OffsiteCommand.SetStandby;
 import quillstone.control.state.OffsiteCommand.Supplied;
 import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Branch;
 import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.ControllerFolders;
 import quillstone.model.schema.HeldStandby;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Offsite;
@@ -48,6 +52,7 @@ final class OffsiteDraft {
   private final List<HeldStandby> held;
   private final TreeMap<Integer, Long> backups;
   private final TreeMap<Integer, Long> gathered;
+  private @Nullable Branch branch;
 
   /** Whether a settlement gives the standbys their takedowns, as it does during an upgrade. */
   private final boolean settlesOffsite;
@@ -59,6 +64,7 @@ final class OffsiteDraft {
     held = new ArrayList<>(before.offsite().held());
     backups = new TreeMap<>(before.offsite().backups());
     gathered = new TreeMap<>(before.offsite().gathered());
+    branch = before.offsite().changedBranch();
   }
 
   /** Why the command must be rejected, or null if it may be applied. */
@@ -72,6 +78,8 @@ final class OffsiteDraft {
       case Cover cover -> objectionToUseOf(catalog.offsite().heldIn(cover.index()));
       case Fence(int index) ->
           catalog.offsite().heldIn(index) == null ? objectionToUseOf(null) : null;
+      case Outrun(String link, long token) ->
+          ledger.batons().of(link).token() == token ? null : "its baton has been passed meanwhile";
       case DropStandby _, Release _, Supplied _, Locate _ -> null;
     };
   }
@@ -120,13 +128,20 @@ final class OffsiteDraft {
       case SetStandby set -> set(set, views);
       case DropStandby(String link) -> {
         Standby dropped = remove(link);
+        if (dropped != null && dropped.isSuspended()) {
+          branch = before.offsite().branch().settledAs(before.offsite().mark());
+        }
         yield dropped == null ? ShardSet.EMPTY : views.beginView(dropped.lineage(), false);
       }
       case Supplied(long view, List<Integer> members) ->
           editStandbys(each -> each.view() == view ? each.supplied(members) : each);
-      case Locate locate ->
-          editStandbys(
-              each -> each.with(each.knownFolders().after(locate.node(), locate.folder())));
+      case Locate(NodeId node, ControllerFolders.Folder folder, List<NodeId> controllers) -> {
+        standbys.replaceAll(each -> each.with(each.knownFolders().after(node, folder)));
+        branch = before.offsite().branch().after(node, folder, controllers);
+        yield before.shards();
+      }
+      case Outrun(String link, _) ->
+          editStandbys(each -> each.link().id().equals(link) ? each.asOutrun() : each);
       case Hold(int index, String cluster, String collection) -> {
         if (before.offsite().heldIn(index) == null) {
           held.add(new HeldStandby(index, cluster, collection, LineageIdentity.NONE, false));
@@ -176,6 +191,11 @@ final class OffsiteDraft {
     if (set.required()) {
       joined.replaceAll((_, _) -> Long.MAX_VALUE);
     }
+    if (set.resumes()) {
+      branch = before.offsite().branch().settledAs(Branch.UNMARKED);
+    }
+    Standby kept = set.resumes() ? null : earlier;
+    ControllerFolders unknown = settlesOffsite ? null : ControllerFolders.NONE;
     standbys.add(
         new Standby(
             set.name(),
@@ -185,7 +205,8 @@ final class OffsiteDraft {
             views.nextView(),
             uncopied,
             Collections.unmodifiableMap(joined),
-            earlier == null || set.resumes() ? null : earlier.folders()));
+            kept == null ? unknown : kept.folders(),
+ kept != null && kept.outrun()));
     return views.beginView(lineage, !uncopied.isEmpty());
   }
 
@@ -247,7 +268,8 @@ final class OffsiteDraft {
                         && requireNonNull(entries.get(each.index())).isListed())
             .toList(),
         Collections.unmodifiableMap(kept),
-        Collections.unmodifiableMap(counts));
+        Collections.unmodifiableMap(counts),
+        branch);
   }
 
   private @Nullable Standby remove(String link) {

@@ -113,6 +113,9 @@ public final class FeatureVersion {
   /** From here on a takedown with an even external version has an open receipt. */
   public static final int REOPENED_RECEIPTS = 9;
 
+  /** From here on a cluster and its standbys keep agreeing on tokens, which a clone lacks. */
+  public static final int BATONS = 9;
+
   private FeatureVersion() {}
 
   /**

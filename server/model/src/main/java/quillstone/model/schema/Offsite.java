@@ -11,16 +11,27 @@ import quillstone.model.wire.Added;
  *
  * @param backups by lineage, when its latest whole backup began, in milliseconds
  * @param gathered by index, how many of its backups have been completed from parts
+ * @param changedBranch null until a controller has said where its data folder is
  */
 public record Offsite(
     List<Standby> standbys,
     List<HeldStandby> held,
     Map<Integer, Long> backups,
-    @Added(1) Map<Integer, Long> gathered) {
-  public static final Offsite NONE = new Offsite(List.of(), List.of(), Map.of(), Map.of());
+    @Added(1) Map<Integer, Long> gathered, @Added(2) @Nullable Branch changedBranch) {
+  public static final Offsite NONE = new Offsite(List.of(), List.of(), Map.of(), Map.of(), null);
 
   /** Of all links together, since every node is sent them with the collections. */
   public static final int MAX_LINK_CHARS = 2 << 20;
+
+  public Branch branch() {
+    return changedBranch == null ? Branch.ORIGINAL : changedBranch;
+  }
+
+  /** That of this cluster's exports. A standby can show it to be a copy where no folder does. */
+  public long mark() {
+    long mark = branch().mark();
+    return standbys.stream().anyMatch(Standby::isSuspended) ? 31 * mark + 1 : mark;
+  }
 
   public List<Standby> standbysOf(int lineage) {
     return standbys.isEmpty()
@@ -45,7 +56,8 @@ public record Offsite(
             .toList(),
         held,
         backups,
-        gathered);
+        gathered,
+        changedBranch);
   }
 
   public @Nullable HeldStandby heldIn(int index) {

@@ -22,7 +22,8 @@ import quillstone.model.wire.Added;
  * @param uncopied the ids of the members, which may have gone since, whose earlier takedowns it has
  *     yet to be given
  * @param joined for those of them that a join has brought, the view of that join
- * @param folders null until a controller has said where its data folder is
+ * @param folders null in one of release 0.6, until a controller has said where its data folder is
+ * @param outrun whether another cluster with this one's identity has used it
  */
 public record Standby(
     String name,
@@ -32,7 +33,8 @@ public record Standby(
     long view,
     List<Integer> uncopied,
     @Added(1) Map<Integer, Long> joined,
-    @Added(2) @Nullable ControllerFolders folders) {
+    @Added(2) @Nullable ControllerFolders folders,
+    @Added(3) boolean outrun) {
   /**
    * The way to the other cluster's index.
    *
@@ -91,7 +93,8 @@ public record Standby(
         view,
         Stream.concat(uncopied.stream(), strangers.stream()).toList(),
         Collections.unmodifiableMap(all),
-        folders);
+        folders,
+        outrun);
   }
 
   /** The same once it has the takedowns of these members. */
@@ -106,19 +109,24 @@ public record Standby(
         view,
         uncopied.stream().filter(id -> !members.contains(id)).toList(),
         Collections.unmodifiableMap(rest),
-        folders);
+        folders,
+        outrun);
   }
 
   public Standby with(ControllerFolders latest) {
-    return new Standby(name, lineage, link, required, view, uncopied, joined, latest);
+    return new Standby(name, lineage, link, required, view, uncopied, joined, latest, outrun);
+  }
+
+  public Standby asOutrun() {
+    return new Standby(name, lineage, link, required, view, uncopied, joined, folders, true);
   }
 
   public ControllerFolders knownFolders() {
-    return folders == null ? ControllerFolders.NONE : folders;
+    return folders == null ? ControllerFolders.INHERITED : folders;
   }
 
   /** Whether this cluster may be a copy of the one whose standby it is, and must not call it. */
   public boolean isSuspended() {
-    return !knownFolders().moved().isEmpty();
+    return outrun || !knownFolders().moved().isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.records.api;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,9 +10,11 @@ import quillstone.api.document.Timeouts;
 import quillstone.api.index.ControlFailures;
 import quillstone.api.index.IndexNames;
 import quillstone.api.index.Indices;
+import quillstone.api.index.TreeResponse;
 import quillstone.api.input.Names;
 import quillstone.api.input.Options;
 import quillstone.control.Controllers;
+import quillstone.control.state.Batons.Baton;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.OffsiteCommand;
 import quillstone.http.Access;
@@ -50,6 +53,8 @@ public record HeldStandbyApi(Indices indices, StandbyInbox inbox, Controllers co
             .withBodyUpTo(4 * ENOUGH_BYTES),
         Route.of("POST", "/{index}/_held/greeting", Access.TAKEDOWN, on(this::greet))
             .taking(SameIndex.PARAMETERS),
+        Route.of("POST", "/{index}/_held/baton", Access.TAKEDOWN, request -> indices.attempt(names -> offer(request, indexOf(request, names))))
+            .taking("token previous " + SameIndex.PARAMETERS),
         Route.of(
                 "DELETE",
                 "/{index}/_held",
@@ -67,12 +72,24 @@ public record HeldStandbyApi(Indices indices, StandbyInbox inbox, Controllers co
   }
 
   private CompletableFuture<Response> run(Step step, Request request, IndexNames names) {
+    return step.apply(request, indexOf(request, names))
+        .thenApply(_ -> Response.acknowledged())
+        .exceptionally(ControlFailures::explain);
+  }
+
+  private CollectionEntry indexOf(Request request, IndexNames names) {
     CollectionEntry index =
         names.toWrite(request.parameters().text("index"), request.caller(), true).entry();
     SameIndex.require(request.parameters(), index, controllers.state());
-    return step.apply(request, index)
-        .thenApply(_ -> Response.acknowledged())
-        .exceptionally(ControlFailures::explain);
+    return index;
+  }
+
+  private CompletableFuture<Response> offer(Request request, CollectionEntry index) {
+    var url = request.parameters();
+    var baton = new Baton(url.number("token", 0, 0, Long.MAX_VALUE), url.number("previous", 0, 0, Long.MAX_VALUE), 0);
+    return inbox
+        .offer(index, baton)
+        .thenApply(held -> TreeResponse.of(JsonNodeFactory.instance.objectNode().put("acknowledged", true).put("token", held)));
   }
 
   private CompletableFuture<?> hold(Request request, CollectionEntry index) {

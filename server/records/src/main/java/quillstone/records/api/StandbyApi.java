@@ -38,12 +38,11 @@ import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.GuardedLinks;
-import quillstone.records.lineage.StandbyLinks;
 import quillstone.records.lineage.StandbyWatch;
 
 /** Adds and removes a lineage's standbys, and shows them beside those that this cluster holds. */
 public record StandbyApi(
-    Indices indices, CollectionService collections, Controllers controllers, StandbyLinks links) {
+    Indices indices, CollectionService collections, Controllers controllers, GuardedLinks links) {
   private static final long LINK_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   public List<Route> routes() {
@@ -125,7 +124,7 @@ public record StandbyApi(
         body.node("link") == null ? null : StandbyLinkJson.parse(body.object("link"));
     body.finish();
     boolean resumes =
-        collections.catalog().standbysOf(member.id()).stream().anyMatch(Standby::isSuspended);
+        given != null && collections.catalog().standbysOf(member.id()).stream().anyMatch(each -> each.isSuspended() && each.link().id().equals(given.id()));
     return given != null
         ? set(
             request,
@@ -152,7 +151,7 @@ public record StandbyApi(
         tryLink
             ? links.greet(link, LineageIdentity.NONE, LINK_NANOS)
             : completedFuture(Optional.empty());
-    return tried.thenCompose(
+    return tried.thenCompose(obstacle -> obstacle.isEmpty() && change.resumes() ? links.batons().takeBack(link) : completedFuture(obstacle)).thenCompose(
         obstacle -> {
           if (obstacle.isPresent()) {
             throw ApiException.badRequest(

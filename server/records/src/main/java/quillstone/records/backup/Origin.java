@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.IndexNames;
@@ -19,6 +21,7 @@ import quillstone.control.state.Restore;
 import quillstone.control.state.SigningKey;
 import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.schema.Branch;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
 
@@ -36,6 +39,7 @@ import quillstone.model.schema.LineageIdentity;
  *     it may lack their acknowledged writes and takedowns. In order of name
  * @param sharing the marks of the lineage that shared their takedowns with the index before any of
  *     it was read. Empty in all but a backup, and in those of earlier releases
+ * @param copy null unless the cluster ran on copies of its data folders: the mark of that {@link Branch}
  */
 public record Origin(
     String cluster,
@@ -46,7 +50,8 @@ public record Origin(
     List<String> names,
     List<String> rivals,
     List<String> leftOut,
-    LineageIdentity sharing) {
+    LineageIdentity sharing,
+    @Nullable String copy) {
   public Origin {
     sharing = sharing.equals(lineage) ? LineageIdentity.NONE : sharing;
   }
@@ -65,7 +70,8 @@ public record Origin(
         List.of(),
         List.of(),
         List.of(),
-        LineageIdentity.NONE);
+        LineageIdentity.NONE,
+        null);
   }
 
   /** That of a backup with pages that were read when the index stood as the other says. */
@@ -82,7 +88,8 @@ public record Origin(
             both ? other.names.stream().filter(names::contains).toList() : worse.names,
             both && !rivals.equals(other.rivals) ? List.of() : worse.rivals,
             leftOut,
-            relatives().sharedWith(other.relatives()))
+            relatives().sharedWith(other.relatives()),
+            copy)
         .leavingOut(other.leftOut);
   }
 
@@ -105,7 +112,13 @@ public record Origin(
         names,
         rivals,
         Stream.concat(leftOut.stream(), nodes.stream()).distinct().sorted().toList(),
-        sharing);
+        sharing,
+        copy);
+  }
+
+  /** Whether both are of one cluster's id, but of different copies of its folders. */
+  public boolean hasPartedFrom(Origin other) {
+    return cluster.equals(other.cluster) && !Objects.equals(copy, other.copy);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -119,7 +132,8 @@ public record Origin(
         json.path("names").valueStream().map(JsonNode::asText).toList(),
         json.path("rivals").valueStream().map(JsonNode::asText).toList(),
         json.path("left_out").valueStream().map(JsonNode::asText).toList(),
-        new LineageIdentity(json.path("sharing").valueStream().map(JsonNode::asText).toList()));
+        new LineageIdentity(json.path("sharing").valueStream().map(JsonNode::asText).toList()),
+        json.path("copy").textValue());
   }
 
   @JsonValue
@@ -138,6 +152,9 @@ public record Origin(
     }
     sharing.marks().forEach(mark -> json.withArrayProperty("sharing").add(mark));
     leftOut.forEach(node -> json.withArrayProperty("left_out").add(node));
+    if (copy != null) {
+      json.put("copy", copy);
+    }
     return publicKey == null ? json : json.put("public_key", publicKey);
   }
 
@@ -164,11 +181,18 @@ public record Origin(
       throw IndexNames.replaced(collection.name());
     }
     Origin plain = of(state, now.id());
+    long mark = state.catalog().offsite().mark();
     return new Origin(
             plain.cluster,
             plain.restoredFrom,
             plain.publicKey,
-            LineageIdentities.in(state).of(now.lineage()).covered())
+            LineageIdentities.in(state).of(now.lineage()).covered(),
+            null,
+            List.of(),
+            List.of(),
+            List.of(),
+            LineageIdentity.NONE,
+            mark == Branch.UNMARKED ? null : HexFormat.of().toHexDigits(mark))
         .leavingOut(leftOutOf(state, now));
   }
 

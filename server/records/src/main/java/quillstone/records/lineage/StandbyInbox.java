@@ -1,5 +1,6 @@
 package quillstone.records.lineage;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -8,9 +9,13 @@ import java.util.concurrent.TimeUnit;
 import quillstone.api.document.Receipt;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.Indices;
+import quillstone.control.BatonOrders;
+import quillstone.control.ControlClient;
+import quillstone.control.state.Batons.Baton;
 import quillstone.control.state.CollectionCommand;
 import quillstone.control.state.OffsiteCommand;
 import quillstone.http.ApiException;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
@@ -30,6 +35,7 @@ import quillstone.model.store.CollectionAdmin;
  */
 public record StandbyInbox(CollectionService collections) {
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long BATON_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Completes once the takedowns are as safe as any that this cluster acknowledges. */
   public CompletableFuture<Void> take(
@@ -64,6 +70,33 @@ public record StandbyInbox(CollectionService collections) {
                 held.lineage().plus(covered).equals(held.lineage())
                     ? completedFuture(null)
                     : give(new OffsiteCommand.Cover(index.id(), covered)));
+  }
+
+  /**
+   * See {@link StandbyLinks#offer}. Without its controllers it gives only a token that fits, since
+   * any other may be an old one.
+   */
+  public CompletableFuture<Long> offer(CollectionEntry index, Baton baton) {
+    ControlClient controllers = collections.means().controllers();
+    return controllers
+        .read(BATON_NANOS)
+        .thenCompose(
+            state -> {
+              long held = state.batons().heldIn(index.id());
+              return held != baton.token()
+                      && baton.fits(held)
+                      && state.featureVersion() >= FeatureVersion.BATONS
+                  ? new BatonOrders(controllers).keep(index.id(), baton, BATON_NANOS)
+                  : completedFuture(state.batons());
+            })
+        .handle(
+            (confirmed, _) -> {
+              long held = requireNonNullElse(confirmed, controllers.state().batons()).heldIn(index.id());
+              if (confirmed == null && !baton.fits(held)) {
+                throw new ApiException(503, "unavailable_shards_exception", "its controllers do not answer");
+              }
+              return held;
+            });
   }
 
   public CompletableFuture<?> release(CollectionEntry index) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import quillstone.control.state.Batons;
 import quillstone.model.document.Write;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
@@ -15,6 +16,22 @@ import quillstone.model.schema.Standby;
  * it is done, and otherwise with the obstacle.
  */
 public interface StandbyLinks {
+  String LATE = "no answer in time";
+
+  /** The token that a standby holds, unless there is an obstacle. */
+  record Holding(long token, Optional<String> obstacle) {
+    public static Holding of(long token) {
+      return new Holding(token, Optional.empty());
+    }
+
+    public static Holding unknown(String obstacle) {
+      return new Holding(Batons.NO_TOKEN, Optional.of(obstacle));
+    }
+  }
+
+  /** Has the standby take this baton's token, if its own fits. */
+  CompletableFuture<Holding> offer(Standby.Link link, Batons.Baton baton, long timeoutNanos);
+
   /** Done once the other cluster has the takedowns durably. */
   CompletableFuture<Optional<String>> give(
       Standby.Link link, List<Write> takedowns, long timeoutNanos);

@@ -3,6 +3,7 @@ package quillstone.simulation.cluster;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import quillstone.control.state.Batons.Baton;
 import quillstone.model.document.Write;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.model.schema.Standby;
@@ -24,6 +25,11 @@ final class NoSecondSite implements StandbyLinks {
 
   @Override
   public CompletableFuture<Optional<String>> release(Standby.Link link, long timeoutNanos) {
+    throw unexpected(link);
+  }
+
+  @Override
+  public CompletableFuture<Holding> offer(Standby.Link link, Baton baton, long timeoutNanos) {
     throw unexpected(link);
   }
 

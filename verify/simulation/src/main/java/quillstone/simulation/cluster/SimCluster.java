@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import quillstone.control.ControlClient;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
@@ -54,7 +56,7 @@ public final class SimCluster {
   private Instant timeOfStart = Instant.parse("2027-01-01T00:00:00Z");
   private Groups committed = new Groups(0, List.of());
   private Consumer<Change> onStoredElsewhere = _ -> {};
-  private Function<Loop, StandbyLinks> links = _ -> new NoSecondSite();
+  private BiFunction<Loop, ControlClient, StandbyLinks> links = (_, _) -> new NoSecondSite();
   private boolean audited;
   private boolean startsUpgraded;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
@@ -133,12 +135,12 @@ public final class SimCluster {
   }
 
   /** Gives the coordinators that start from now on their way to other clusters. */
-  public void linkBy(Function<Loop, StandbyLinks> ofLoop) {
+  public void linkBy(BiFunction<Loop, ControlClient, StandbyLinks> ofLoop) {
     links = ofLoop;
   }
 
-  public StandbyLinks linksOf(Loop loop) {
-    return links.apply(loop);
+  public StandbyLinks linksOf(Loop loop, ControlClient control) {
+    return links.apply(loop, control);
   }
 
   /** A node of the release before is of this one from its next start. */

@@ -217,7 +217,7 @@ public final class SimNode {
               searches::searchesOf,
               searches.gate(),
               listings,
-              cluster.linksOf(writes),
+              cluster.linksOf(writes, control),
               InstantSource.fixed(Instant.EPOCH),
               writes);
       var collections = new CollectionService(writes, member.id(), means);

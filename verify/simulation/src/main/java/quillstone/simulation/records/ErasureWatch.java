@@ -106,7 +106,7 @@ public final class ErasureWatch {
                   entry.id() == 0
                       ? new Client(cluster, node)
                       : requireNonNull(node.front()).own().apply(entry),
-              cluster.linksOf(loop),
+              cluster.linksOf(loop, control),
               () -> control.status(SECONDS),
               () -> Instant.ofEpochSecond(++amendments));
       var registrar = Registrar.start(loop, network, means, within, node.meters());
