@@ -10,6 +10,6 @@ Case: `receipts-cannot-export-a-list-of-over-2-gib`. Found by the operator teste
 
 **Cost.** The list is written twice.
 
-**The same elsewhere.** Both commands have since come to compare ids on disk (`IdDifference`). `restore --mapping` still had 16 bytes of heap for each taken-down id, and three times that while it sorted them. `IdSet` is now a table in a temporary file (`IdSetTest`).
+**The same elsewhere.** Both commands have since come to compare ids on disk (`IdDifference`). `restore --mapping` still had 16 bytes of heap for each taken-down id, and three times that while it sorted them. `IdSet` is now a table in a temporary file (`IdSetTest`). `takedown --file` held every line, and now keeps only a batch and the ids that fail (`EntryQueueTest`).
 
 **Test.** `OperatorSlipsTest.aListOfTakedownsMayBeLargerThanTheCommandsHeap`.

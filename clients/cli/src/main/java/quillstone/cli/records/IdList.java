@@ -4,8 +4,8 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +26,7 @@ import quillstone.model.schema.Json;
  * The ids that an operator asks to take down. A line of a file is an id, or a JSON object with an
  * {@code _id}, as in the list that {@code receipts} exports.
  */
-final class IdList {
+final class IdList implements Closeable {
   private static final ObjectMapper JSON =
       new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -68,7 +68,8 @@ final class IdList {
   private final IOSupplier<List<String>> lookUp;
   private @Nullable List<String> indices;
   private final BiConsumer<String, String> onUnusable;
-  private final List<Entry> entries = new ArrayList<>();
+  private final EntryQueue entries = new EntryQueue(EntryQueue.BATCH_BYTES);
+  private boolean hasReceipts;
   private final Map<String, JsonNode> seals = new LinkedHashMap<>();
 
   /** {@code onUnusable} gets the place of each line that names no id of the collection, and why. */
@@ -84,8 +85,17 @@ final class IdList {
     this.onUnusable = onUnusable;
   }
 
-  List<Entry> entries() {
+  EntryQueue entries() {
     return entries;
+  }
+
+  boolean hasReceipts() {
+    return hasReceipts;
+  }
+
+  @Override
+  public void close() throws IOException {
+    entries.close();
   }
 
   /** By their places, the last lines of exported lists, which must fit the collection. */
@@ -94,7 +104,7 @@ final class IdList {
   }
 
   /** Arguments have the faults of a file's lines, since {@code xargs} makes them of those. */
-  void addArguments(List<String> ids) {
+  void addArguments(List<String> ids) throws IOException {
     for (int i = 0; i < ids.size(); i++) {
       String place = "argument " + (i + 1);
       try {
@@ -131,7 +141,7 @@ final class IdList {
     }
   }
 
-  private void addBare(String id, String place) throws BadLineException {
+  private void addBare(String id, String place) throws IOException {
     String doubt =
         DOUBTS.stream()
             .filter(each -> each.pattern.matcher(id).find())
@@ -156,7 +166,9 @@ final class IdList {
     if (fields.hasNonNull("reason") && !fields.get("reason").isTextual()) {
       throw new BadLineException("its reason is not text: put it in quotes");
     }
-    entries.add(new Entry(id, reasonIn(fields), null, receiptIn(fields), place));
+    Receipt receipt = receiptIn(fields);
+    hasReceipts |= receipt != null;
+    entries.add(new Entry(id, reasonIn(fields), null, receipt, place));
   }
 
   private boolean standsFor(String index) throws IOException {

@@ -61,8 +61,8 @@ public final class TakedownCommand implements Callable<Integer> {
     if (ids.isEmpty() == (file == null)) {
       throw new IllegalArgumentException("give either ids or --file");
     }
-    try (var client = connection.open()) {
-      var list = new IdList(client.collection(), () -> indicesOf(client), tally::failed);
+    try (var client = connection.open();
+        var list = new IdList(client.collection(), () -> indicesOf(client), tally::failed)) {
       if (file == null) {
         list.addArguments(ids);
       } else {
@@ -71,8 +71,7 @@ public final class TakedownCommand implements Callable<Integer> {
       for (var seal : list.seals().entrySet()) {
         new ListTarget(client, listOf).requireFit(seal.getValue(), seal.getKey());
       }
-      boolean hasReceipts = list.entries().stream().anyMatch(entry -> entry.receipt() != null);
-      boolean restoring = (hasReceipts || !includeAbsent) && isRestoring(client);
+      boolean restoring = (list.hasReceipts() || !includeAbsent) && isRestoring(client);
       new TakedownRun(client, tally, reason, file == null)
           .takeDown(list.entries(), includeAbsent, restoring);
       // Those that it has are to hold all the same.

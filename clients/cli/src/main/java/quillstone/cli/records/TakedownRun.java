@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -97,36 +98,34 @@ final class TakedownRun {
    * @param restoring whether the cluster is being restored. It then gets exported receipts as they
    *     are, since a new one would stand in place of the one that the restore brings.
    */
-  void takeDown(List<Entry> entries, boolean includeAbsent, boolean restoring)
+  void takeDown(EntryQueue entries, boolean includeAbsent, boolean restoring)
       throws IOException, InterruptedException {
-    List<Item> open =
-        entries.stream()
-            .map(
-                each ->
-                    new Item(
-                        each,
-                        restoring ? each.receipt() : null,
-                        (includeAbsent || restoring) && each.doubt() == null))
-            .toList();
+    var open = new ArrayList<Item>();
     var patience = new Patience();
     try {
-      while (true) {
-        round(open);
-        int before = open.size();
-        open = open.stream().filter(item -> !item.accountedFor).toList();
-        if (open.isEmpty()) {
-          return;
+      // Only those that fail stay in the heap.
+      for (List<Entry> batch; !(batch = entries.take()).isEmpty(); ) {
+        int first = open.size();
+        for (Entry each : batch) {
+          boolean toSend = (includeAbsent || restoring) && each.doubt() == null;
+          open.add(new Item(each, restoring ? each.receipt() : null, toSend));
         }
+        round(open.subList(first, open.size()));
+      }
+      while (!open.isEmpty()) {
+        patience.pause("the cluster has taken no more of the ids");
+        int before = open.size();
+        round(open);
         if (open.size() < before) {
           patience.progressed();
         }
-        patience.pause("the cluster has taken no more of the ids");
       }
     } finally {
       open.stream().filter(item -> !item.accountedFor).forEach(this::giveUp);
     }
   }
 
+  /** Removes those that it accounts for. */
   private void round(List<Item> open) throws IOException {
     try (var lanes = new Lanes<Item>(singly ? 1 : BulkSender.BULK_ACTIONS, this::send)) {
       for (List<Item> batch : open.stream().gather(windowFixed(IdLookup.BATCH)).toList()) {
@@ -138,6 +137,7 @@ final class TakedownRun {
         }
       }
     }
+    open.removeIf(item -> item.accountedFor);
   }
 
   private void lookUp(List<Item> items) {

@@ -24,7 +24,7 @@ class IdListTest {
 
     list.addFile(new TextLines(Files.writeString(folder.resolve("docket"), docket)));
 
-    assertThat(list.entries())
+    assertThat(list.entries().take())
         .extracting(IdList.Entry::reason)
         .containsExactly(null, null, null, " Order 7");
   }
@@ -43,7 +43,7 @@ class IdListTest {
         """;
     var list = new IdList("archive", (_, _) -> {});
     list.addFile(new TextLines(Files.writeString(folder.resolve("docket"), docket)));
-    assertThat(list.entries()).extracting(IdList.Entry::id).containsExactly("whole");
+    assertThat(list.entries().take()).extracting(IdList.Entry::id).containsExactly("whole");
   }
 
   @Test
@@ -53,7 +53,7 @@ class IdListTest {
 
     list.addFile(new TextLines(Files.writeString(folder.resolve("docket"), docket)));
 
-    assertThat(list.entries())
+    assertThat(list.entries().take())
         .filteredOn(entry -> entry.doubt() == null)
         .extracting(IdList.Entry::id)
         .containsExactly("plain");
