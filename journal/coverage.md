@@ -38,4 +38,4 @@ A join that really brings takedowns now sends all of the lineage's, and not just
 
 The standby cannot tell a copy from the original, since both have the same key and the same past. A history of random tokens would show a fork, but not which side is real, so any drill would spoil the standby for both. Comparing the two lists finds the harm only after it is done. So the copy must know itself: each controller reports its folder's number, and a digest of its address, path and inode (`ControllerFolders`). The same number in another place suspends the link, until a controller that has not moved speaks.
 
-Limits: a clone of the whole disk at the same address is not seen, nor is a copy of folders on which only 0.6 has run. A takedown in the instant before the first controller of a copy has reported may pass.
+That does not show a clone of whole disks, or a copy of 0.6's folders. [Tokens were added after all](clones.md). A takedown in the instant before the first controller of a copy has reported may pass.
