@@ -2,6 +2,7 @@ package quillstone.node;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -51,6 +52,7 @@ import quillstone.records.jobs.ByQueryApi;
 import quillstone.records.jobs.JobInquiries;
 import quillstone.records.jobs.LocalJobs;
 import quillstone.records.jobs.TasksApi;
+import quillstone.records.lineage.BatonExchange;
 import quillstone.records.lineage.CollectionService;
 import quillstone.records.lineage.GuardedLinks;
 import quillstone.records.lineage.JoinCheck;
@@ -131,7 +133,14 @@ final class CoordinatorRole {
             network,
             () -> controllers.state().shardMap(),
             new MarkReader(controllers, System::nanoTime, settings, metrics));
-    var links = new GuardedLinks(new HttpStandbyLinks(), () -> controllers.state().catalog());
+    var sites = new HttpStandbyLinks();
+    var links =
+        new GuardedLinks(
+            sites,
+            () -> controllers.state().catalog(),
+            new BatonExchange(sites, controllers, InstantSource.system(), new SecureRandom()::nextLong),
+            writes,
+            machine.folder().isCopyOfOlder() && controllers.isController(network.self()) ? network.self() : null);
     var means =
         new Registrar.Means(
             controllers,

@@ -45,6 +45,7 @@ import quillstone.model.wire.Added;
  * @param holds what keeps replicas where they are
  * @param controllers null while they are those that founded the cluster
  * @param ancestry null unless a loss has been accepted
+ * @param changedBatons null until there has been one
  */
 public record Ledger(
     long cluster,
@@ -60,7 +61,8 @@ public record Ledger(
     @Added(44) KeptState.@Nullable Stamp lostAfter,
     @Added(45) List<Hold> holds,
     @Added(46) @Nullable ControllerSet controllers,
-    @Added(47) @Nullable Ancestry ancestry) {
+    @Added(47) @Nullable Ancestry ancestry,
+    @Added(48) @Nullable Batons changedBatons) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -101,6 +103,7 @@ public record Ledger(
             null,
             List.of(),
             null,
+            null,
             null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
@@ -122,6 +125,10 @@ public record Ledger(
     return collection == founding.firstShard()
         ? new Restoration(restoring, restore)
         : laterRestores.getOrDefault(collection, Restoration.NONE);
+  }
+
+  public Batons batons() {
+    return requireNonNullElse(changedBatons, Batons.NONE);
   }
 
   public Groups groups() {
@@ -164,6 +171,8 @@ public record Ledger(
       case Command.DrainAll all -> drainAll(all);
       case Command.ChangeHolds change -> changeHolds(change);
       case Command.SetControllers set -> setControllers(set);
+      case Command.PassBaton pass -> new Applied(with(batons().after(pass)), DONE);
+      case Command.KeepBaton keep -> new Applied(with(batons().after(keep)), DONE);
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
       case Command.OnCollections change -> applyWithinHeap(change, era);
@@ -191,6 +200,8 @@ public record Ledger(
     long view = Math.min(era, MAX_COUNTED_ERA) << VIEWS_PER_ERA_SHIFT;
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
     var copy = new Draft(with(shards.afterLostEntries(new Groups(view, renewed))));
+    // The first sites of the standbys that it holds have moved on from their tokens here.
+    copy.changedBatons = changedBatons == null ? null : new Batons(changedBatons.own(), Map.of());
     copy.lostAfter =
         lostAfter == null
             ? new KeptState.Stamp(groups().revision(), lastKept, Ancestry.branchOf(ancestry))
@@ -240,6 +251,16 @@ public record Ledger(
     copy.shards = changedShards;
     copy.changedCatalog = catalog;
     copy.laterRestores = restores;
+    return copy.build().with(batons());
+  }
+
+  private Ledger with(Batons latest) {
+    Batons kept = latest.within(catalog().offsite());
+    if (kept.equals(batons())) {
+      return this;
+    }
+    var copy = new Draft(this);
+    copy.changedBatons = kept;
     return copy.build();
   }
 
@@ -542,6 +563,7 @@ public record Ledger(
     List<Hold> holds;
     @Nullable ControllerSet controllers;
     @Nullable Ancestry ancestry;
+    @Nullable Batons changedBatons;
     final long revision;
 
     Draft(Ledger original) {
@@ -559,6 +581,7 @@ public record Ledger(
       holds = original.holds;
       controllers = original.controllers;
       ancestry = original.ancestry;
+      changedBatons = original.changedBatons;
       revision = original.groups().revision();
     }
 
@@ -577,7 +600,8 @@ public record Ledger(
           shards.groups().revision() == revision ? lostAfter : null,
           holds,
           controllers,
-          ancestry);
+          ancestry,
+          changedBatons);
     }
   }
 }
