@@ -39,7 +39,7 @@ It misses a copy on a file system with no birth times, one that keeps no times a
 
 ## The mark of a copy
 
-`Branch` keeps the same record of folders for the whole cluster, with or without a standby. A copy gets a mark of its own, which is in the origin of its lists and backups, and outlasts the removal of a suspended standby. `receipts` lets no marked list replace one with another mark, and `restore` wants `--list-of-successor` for a list and a backup whose marks differ.
+`Branch` keeps the same record of folders for the whole cluster, with or without a standby. A copy gets a mark of its own, which is in the origin of its lists and backups, and outlasts the removal of a suspended standby. `receipts` lets no marked list replace one with another mark, and `restore` wants `--list-of-successor` for a list and a backup whose marks differ, or for a marked backup and a standby.
 
 Nothing tells a drill from a cluster that was moved, so the mark never expires, and no new command is needed to clear it: a moved cluster starts a new file once, and its lists and backups then agree again. `standby add --to` clears it, since that is the operator's word already.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `SiteLossTest.aClusterOnCopiedFoldersLeavesTheStandbyAlone`, `StandbyDrillsTest.aClusterThatStartsBehindItsStandbysBatonSendsItNothing`, `DataFolderTest.aLogOfRelease06IsACopyUnlessItWasWrittenHere` and `ControllerFoldersTest`. Every simulated drill now also checks that no fault makes a cluster pass for a clone.
 
-**Still open.** A clone that starts before the original has reached its standby again [cannot be told from it](../clones.md#no-whole-fix-exists). Some [copies of 0.6's folders](../clones.md#folders-of-06) pass too.
+**Still open.** A clone that starts before the original has reached its standby again [cannot be told from it](../clones.md#no-whole-fix-exists). Some [copies of 0.6's folders](../clones.md#folders-of-06) pass too. `norDoesACloneOfAnOriginalThatHasNotRunSince` is expected to fail.

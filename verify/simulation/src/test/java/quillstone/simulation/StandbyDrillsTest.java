@@ -28,6 +28,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.LineageIdentity;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
@@ -81,6 +82,23 @@ class StandbyDrillsTest {
     assertThat(sites.await(sites.takeDown(X, "real", "drill"))).isInstanceOf(Outcome.Unknown.class);
     sites.runFor(20 * SECONDS);
     assertThat(sites.isSuspended()).isTrue();
+    assertThat(sites.offsite()).isEmpty();
+  }
+
+  /** Its nodes start on what a stopped original's disks had, so it is a restart in all but name. */
+  @Test
+  @KnownBug("a-clone-of-whole-disks-takes-down-in-the-real-standby")
+  void norDoesACloneOfAnOriginalThatHasNotRunSince() {
+    var sites = new TwoSites(new Dice(new SplittableRandom(1)));
+    sites.await(sites.setStandby(true));
+    sites.runUntil(() -> sites.held().whole(), 20 * SECONDS);
+    NODES.forEach(sites.first::crash);
+
+    NODES.forEach(sites.first.cluster::start);
+    sites.first.healAndRecover();
+    var _ = sites.await(sites.takeDown(X, "real", "drill"));
+    sites.runFor(20 * SECONDS);
+
     assertThat(sites.offsite()).isEmpty();
   }
 

@@ -91,6 +91,11 @@ class SiteLossTest {
       run(first, "archive", "receipts", "--out", ofDrill).expectSuccess();
       assertThat(run(second, "back", "restore", backup, "--takedowns", ofDrill).output())
           .contains("different copies");
+      Path drillsBackup = folder.resolve("drill-backup");
+      run(first, "archive", "backup", drillsBackup).expectSuccess();
+      for (String real : List.of("--takedowns=" + list, "--takedowns-from=" + second.http("n1").url())) {
+        assertThat(run(second, "back", "restore", drillsBackup, real).output()).contains("copies of");
+      }
       resume(first, "drill");
       run(first, "archive", "receipts", "--out", list).expectSuccess();
 
@@ -126,6 +131,7 @@ class SiteLossTest {
         .until(() -> copy.http("n1").post("/archive/_takedown/" + id, "").text().contains("suspended"));
     assertThat(offsite(copy)).contains("\"real\"").doesNotContain(id);
     assertThat(run(copy, "archive", "standby", "remove", "b").exitCode()).isOne();
+    assertThat(copy.http("n1").send("PUT", "/archive/_standby/b", "{}").text()).contains("nothing was changed");
   }
 
   private static void resume(RunningCluster copy, String id) {
@@ -140,7 +146,7 @@ class SiteLossTest {
   /** The one that its standby holds, which an offer of none leaves as it is. */
   private static long tokenOf(RunningCluster first) {
     JsonNode standby = await().atMost(PATIENCE).ignoreExceptions().until(() -> standbyOf(first), JsonNode::isObject);
-    return new JsonCalls(second.http("n1")).ok("POST /" + standby.at("/link/index").asText() + "/_held/baton", "").required("token").asLong();
+    return second.http("n1").post("/" + standby.at("/link/index").asText() + "/_held/baton", "").json().required("token").asLong();
   }
 
   private static JsonNode standbyOf(RunningCluster first) {

@@ -82,6 +82,10 @@ record StandbyList(Connection site, JsonNode held) {
   /** Nothing tells whether a restored cluster took the first one's place, or was a drill. */
   void requireDescent(@Nullable Origin ofBackup, boolean ofSuccessor) throws IOException {
     String cluster = held.path("of_cluster").asText();
+    if (ofBackup != null && ofBackup.copy() != null && !ofSuccessor) {
+      throw new IOException(
+          "the backup is of a cluster that ran on copies of its data folders. If that was a drill, use the real cluster's backup. If it was the standby's first site after a move, add --list-of-successor");
+    }
     if (ofBackup == null || ofBackup.cluster().equals(cluster)) {
       return;
     }

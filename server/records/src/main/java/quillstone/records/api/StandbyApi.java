@@ -124,7 +124,7 @@ public record StandbyApi(
         body.node("link") == null ? null : StandbyLinkJson.parse(body.object("link"));
     body.finish();
     boolean resumes =
-        given != null && collections.catalog().standbysOf(member.id()).stream().anyMatch(each -> each.isSuspended() && each.link().id().equals(given.id()));
+        given != null && isSuspended(member.id(), given);
     return given != null
         ? set(
             request,
@@ -140,12 +140,19 @@ public record StandbyApi(
                     required));
   }
 
+  private boolean isSuspended(int member, Standby.Link link) {
+    return collections.catalog().standbysOf(member).stream().anyMatch(each -> each.isSuspended() && each.link().id().equals(link.id()));
+  }
+
   /** To stop waiting for a broken link must not take that link, so not every change tries it. */
   private CompletableFuture<?> set(
       Request request, OffsiteCommand.SetStandby change, boolean tryLink) {
     Standby.Link link = change.link();
     if (link.cluster().equals(ClusterIds.textOf(controllers.state().cluster()))) {
       throw ApiException.badRequest("a standby must be in another cluster");
+    }
+    if (change.required() && !change.resumes() && isSuspended(change.member(), link)) {
+      throw ApiException.badRequest("nothing was changed: " + GuardedLinks.SUSPENDED);
     }
     CompletableFuture<Optional<String>> tried =
         tryLink
