@@ -138,9 +138,12 @@ final class CoordinatorRole {
         new GuardedLinks(
             sites,
             () -> controllers.state().catalog(),
-            new BatonExchange(sites, controllers, InstantSource.system(), new SecureRandom()::nextLong),
+            new BatonExchange(
+                sites, controllers, InstantSource.system(), new SecureRandom()::nextLong),
             writes,
-            machine.folder().isCopyOfOlder() && controllers.isController(network.self()) ? network.self() : null);
+            machine.folder().isCopyOfOlder() && controllers.isController(network.self())
+                ? network.self()
+                : null);
     var means =
         new Registrar.Means(
             controllers,

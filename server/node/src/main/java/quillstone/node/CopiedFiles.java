@@ -32,7 +32,8 @@ final class CopiedFiles {
       }
     }
     // A file system that records no births gives the last change in their place.
-    boolean hasBirths = all.stream().anyMatch(it -> !it.creationTime().equals(it.lastModifiedTime()));
+    boolean hasBirths =
+        all.stream().anyMatch(it -> !it.creationTime().equals(it.lastModifiedTime()));
     Instant settled = all.getFirst().creationTime().toInstant().plus(SHORTEST_LIFE);
     return hasBirths
         && all.stream()

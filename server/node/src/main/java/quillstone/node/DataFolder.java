@@ -98,7 +98,9 @@ public final class DataFolder implements AutoCloseable {
     return files;
   }
 
-  /** Call it before any file is written. Only a folder of an earlier release has no spare number. */
+  /**
+   * Call it before any file is written. Only a folder of an earlier release has no spare number.
+   */
   private Past recallPast() throws IOException {
     if (!Files.isDirectory(raft())) {
       return Past.NEW;

@@ -110,7 +110,8 @@ final class HttpStandbyLinks implements StandbyLinks {
 
   @Override
   public CompletableFuture<Holding> offer(Standby.Link link, Baton baton, long timeoutNanos) {
-    String target = target(link, "/baton") + "&token=" + baton.token() + "&previous=" + baton.previous();
+    String target =
+        target(link, "/baton") + "&token=" + baton.token() + "&previous=" + baton.previous();
     return answerTo(link, Request.read(target, "{}".getBytes(UTF_8)), timeoutNanos)
         .handle(
             (response, failure) -> {
@@ -118,7 +119,9 @@ final class HttpStandbyLinks implements StandbyLinks {
               if (obstacle.isEmpty()) {
                 return Holding.of(response.json().path("token").asLong());
               }
-              return obstacle.get().startsWith(UNKNOWN_TO_0_6) ? Holding.of(Batons.NO_TOKEN) : Holding.unknown(obstacle.get());
+              return obstacle.get().startsWith(UNKNOWN_TO_0_6)
+                  ? Holding.of(Batons.NO_TOKEN)
+                  : Holding.unknown(obstacle.get());
             });
   }
 
@@ -149,7 +152,8 @@ final class HttpStandbyLinks implements StandbyLinks {
     return answerTo(link, request, timeoutNanos).handle(HttpStandbyLinks::obstacleIn);
   }
 
-  private CompletableFuture<Response> answerTo(Standby.Link link, Request request, long timeoutNanos) {
+  private CompletableFuture<Response> answerTo(
+      Standby.Link link, Request request, long timeoutNanos) {
     long nanos = Math.min(timeoutNanos, LONGEST_CALL.toNanos());
     // Setting up TLS takes too long for a loop.
     return clients

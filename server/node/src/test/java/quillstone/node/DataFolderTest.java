@@ -50,7 +50,8 @@ class DataFolderTest {
   /** A copy's files have earlier times than their folder, or those of the copying. */
   @ParameterizedTest
   @CsvSource({"-60000, true", "100, true", "60000, false"})
-  void aLogOfRelease06IsACopyUnlessItWasWrittenHere(long millisAfterBirth, boolean copied) throws IOException {
+  void aLogOfRelease06IsACopyUnlessItWasWrittenHere(long millisAfterBirth, boolean copied)
+      throws IOException {
     Path raft = Files.createDirectory(folder.resolve("raft"));
     Path log = Files.createFile(raft.resolve("entries"));
     var birth = (FileTime) Files.getAttribute(raft, "creationTime");

@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
-import quillstone.records.lineage.StandbyLinks;
 import quillstone.records.api.HeldStandbyApi;
+import quillstone.records.lineage.StandbyLinks;
 
 class StandbyOutboxTest {
   private record Call(List<Write> takedowns, CompletableFuture<Optional<String>> obstacle) {

@@ -87,14 +87,17 @@ class SiteLossTest {
       }
       startACopyThatSendsNothing(first, "drill");
       Path ofDrill = folder.resolve("drill-list");
-      assertThat(run(first, "archive", "receipts", "--out", list).output()).contains("another copy");
+      assertThat(run(first, "archive", "receipts", "--out", list).output())
+          .contains("another copy");
       run(first, "archive", "receipts", "--out", ofDrill).expectSuccess();
       assertThat(run(second, "back", "restore", backup, "--takedowns", ofDrill).output())
           .contains("different copies");
       Path drillsBackup = folder.resolve("drill-backup");
       run(first, "archive", "backup", drillsBackup).expectSuccess();
-      for (String real : List.of("--takedowns=" + list, "--takedowns-from=" + second.http("n1").url())) {
-        assertThat(run(second, "back", "restore", drillsBackup, real).output()).contains("copies of");
+      for (String real :
+          List.of("--takedowns=" + list, "--takedowns-from=" + second.http("n1").url())) {
+        assertThat(run(second, "back", "restore", drillsBackup, real).output())
+            .contains("copies of");
       }
       resume(first, "drill");
       run(first, "archive", "receipts", "--out", list).expectSuccess();
@@ -111,11 +114,21 @@ class SiteLossTest {
       }
       first.names().forEach(first::stop);
       for (String node : first.names()) {
-        Program.run("find", first.data(node), "-mindepth", 1, "!", "-path", first.data(node).resolve("lock"), "-delete").expectSuccess();
+        Program.run(
+                "find",
+                first.data(node),
+                "-mindepth",
+                1,
+                "!",
+                "-path",
+                first.data(node).resolve("lock"),
+                "-delete")
+            .expectSuccess();
         Program.run("cp", "-aT", folder.resolve("clone-" + node), first.data(node)).expectSuccess();
       }
       startACopyThatSendsNothing(first, "clone");
-      assertThat(run(first, "archive", "receipts", "--out", list).output()).contains("another copy");
+      assertThat(run(first, "archive", "receipts", "--out", list).output())
+          .contains("another copy");
       resume(first, "clone");
     }
   }
@@ -128,10 +141,13 @@ class SiteLossTest {
         .until(() -> standbyOf(copy).path("suspended").asBoolean());
     await()
         .atMost(PATIENCE)
-        .until(() -> copy.http("n1").post("/archive/_takedown/" + id, "").text().contains("suspended"));
+        .until(
+            () ->
+                copy.http("n1").post("/archive/_takedown/" + id, "").text().contains("suspended"));
     assertThat(offsite(copy)).contains("\"real\"").doesNotContain(id);
     assertThat(run(copy, "archive", "standby", "remove", "b").exitCode()).isOne();
-    assertThat(copy.http("n1").send("PUT", "/archive/_standby/b", "{}").text()).contains("nothing was changed");
+    assertThat(copy.http("n1").send("PUT", "/archive/_standby/b", "{}").text())
+        .contains("nothing was changed");
   }
 
   private static void resume(RunningCluster copy, String id) {
@@ -145,8 +161,17 @@ class SiteLossTest {
 
   /** The one that its standby holds, which an offer of none leaves as it is. */
   private static long tokenOf(RunningCluster first) {
-    JsonNode standby = await().atMost(PATIENCE).ignoreExceptions().until(() -> standbyOf(first), JsonNode::isObject);
-    return second.http("n1").post("/" + standby.at("/link/index").asText() + "/_held/baton", "").json().required("token").asLong();
+    JsonNode standby =
+        await()
+            .atMost(PATIENCE)
+            .ignoreExceptions()
+            .until(() -> standbyOf(first), JsonNode::isObject);
+    return second
+        .http("n1")
+        .post("/" + standby.at("/link/index").asText() + "/_held/baton", "")
+        .json()
+        .required("token")
+        .asLong();
   }
 
   private static JsonNode standbyOf(RunningCluster first) {

@@ -104,7 +104,7 @@ final class TakedownRun {
     var patience = new Patience();
     try {
       // Only those that fail stay in the heap.
-      for (List<Entry> batch; !(batch = entries.take()).isEmpty(); ) {
+      for (List<Entry> batch = entries.take(); !batch.isEmpty(); batch = entries.take()) {
         int first = open.size();
         for (Entry each : batch) {
           boolean toSend = (includeAbsent || restoring) && each.doubt() == null;

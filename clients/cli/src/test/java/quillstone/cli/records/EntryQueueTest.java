@@ -25,7 +25,7 @@ class EntryQueueTest {
         queue.add(added.getLast());
       }
 
-      for (List<Entry> batch; !(batch = queue.take()).isEmpty(); ) {
+      for (List<Entry> batch = queue.take(); !batch.isEmpty(); batch = queue.take()) {
         assertThat(batch).hasSizeLessThan(20);
         taken.addAll(batch);
       }

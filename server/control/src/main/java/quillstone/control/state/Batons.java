@@ -62,7 +62,9 @@ public record Batons(Map<String, Baton> own, Map<Integer, Long> held) {
   /** Without those of standbys that are gone. */
   Batons within(Offsite offsite) {
     var links = new TreeMap<>(own);
-    links.keySet().retainAll(offsite.standbys().stream().map(it -> it.link().id()).collect(toSet()));
+    links
+        .keySet()
+        .retainAll(offsite.standbys().stream().map(it -> it.link().id()).collect(toSet()));
     var indices = new TreeMap<>(held);
     indices.keySet().retainAll(offsite.held().stream().map(HeldStandby::index).collect(toSet()));
     return new Batons(Collections.unmodifiableMap(links), Collections.unmodifiableMap(indices));

@@ -69,7 +69,7 @@ public final class CommandVersions {
           on.command() instanceof OffsiteCommand.Supplied
                   || on.command() instanceof OffsiteCommand.Locate
                   || on.command() instanceof OffsiteCommand.NoteGathered
- || on.command() instanceof OffsiteCommand.Outrun
+                  || on.command() instanceof OffsiteCommand.Outrun
               ? FeatureVersion.COVERAGE
               : FeatureVersion.OFFSITE;
       case CollectionCommand.Route _ -> FeatureVersion.ROUTED_ORDER;

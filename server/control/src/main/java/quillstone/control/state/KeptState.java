@@ -94,7 +94,8 @@ public record KeptState(
 
   /**
    * A new field must not delay its put, and the stores have it too. A bundle that is forgotten is
-   * sent again, a hold or a baton is soon over, and the controllers are those of the log that survives.
+   * sent again, a hold or a baton is soon over, and the controllers are those of the log that
+   * survives.
    */
   public static Need needOf(Command command) {
     return switch (command) {

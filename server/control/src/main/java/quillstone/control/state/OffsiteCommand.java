@@ -52,9 +52,12 @@ public sealed interface OffsiteCommand {
   @Tag(8)
   record Supplied(long view, List<Integer> members) implements OffsiteCommand {}
 
-  /** Tells the cluster's record, and every standby's, on which folder one of the controllers runs. */
+  /**
+   * Tells the cluster's record, and every standby's, on which folder one of the controllers runs.
+   */
   @Tag(9)
-  record Locate(NodeId node, ControllerFolders.Folder folder, List<NodeId> controllers) implements OffsiteCommand {}
+  record Locate(NodeId node, ControllerFolders.Folder folder, List<NodeId> controllers)
+      implements OffsiteCommand {}
 
   /** Says that a backup of the index has been completed from parts. Twice does no harm. */
   @Tag(10)

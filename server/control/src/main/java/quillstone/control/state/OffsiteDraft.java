@@ -206,7 +206,7 @@ final class OffsiteDraft {
             uncopied,
             Collections.unmodifiableMap(joined),
             kept == null ? unknown : kept.folders(),
- kept != null && kept.outrun()));
+            kept != null && kept.outrun()));
     return views.beginView(lineage, !uncopied.isEmpty());
   }
 

@@ -29,12 +29,14 @@ public record Branch(ControllerFolders folders, long settled, long pending) {
     var branch = new Branch(next, settled, forks ? folder.place() | 1 : pending);
     boolean allMoved =
         !next.moved().isEmpty()
-            && controllers.stream().allMatch(it -> next.moved().contains(it) || next.newcomers().contains(it));
+            && controllers.stream()
+                .allMatch(it -> next.moved().contains(it) || next.newcomers().contains(it));
     return allMoved ? branch.settledAs(branch.pending) : branch;
   }
 
   /** From now on its folders are in their own places. */
   public Branch settledAs(long mark) {
-    return new Branch(new ControllerFolders(folders.known(), List.of(), List.of(), false), mark, UNMARKED);
+    return new Branch(
+        new ControllerFolders(folders.known(), List.of(), List.of(), false), mark, UNMARKED);
   }
 }

@@ -71,7 +71,8 @@ public record ControllerFolders(
       return new ControllerFolders(all, with(moved, node), newcomers, inherited);
     }
     boolean isFounder = !inherited && known.size() < FOUNDERS;
-    return new ControllerFolders(all, moved, isFounder ? newcomers : with(newcomers, node), inherited);
+    return new ControllerFolders(
+        all, moved, isFounder ? newcomers : with(newcomers, node), inherited);
   }
 
   private static List<NodeId> with(List<NodeId> nodes, NodeId another) {

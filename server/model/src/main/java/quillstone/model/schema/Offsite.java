@@ -17,7 +17,8 @@ public record Offsite(
     List<Standby> standbys,
     List<HeldStandby> held,
     Map<Integer, Long> backups,
-    @Added(1) Map<Integer, Long> gathered, @Added(2) @Nullable Branch changedBranch) {
+    @Added(1) Map<Integer, Long> gathered,
+    @Added(2) @Nullable Branch changedBranch) {
   public static final Offsite NONE = new Offsite(List.of(), List.of(), Map.of(), Map.of(), null);
 
   /** Of all links together, since every node is sent them with the collections. */

@@ -9,7 +9,8 @@ import quillstone.model.schema.ControllerFolders.Folder;
 import quillstone.model.schema.ControllerFolders.Past;
 
 class BranchTest {
-  private static final List<NodeId> ALL = List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
+  private static final List<NodeId> ALL =
+      List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
 
   private final Branch real = at(Branch.ORIGINAL, 100, 0, 1, 2, 0);
 

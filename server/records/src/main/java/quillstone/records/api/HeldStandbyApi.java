@@ -53,7 +53,11 @@ public record HeldStandbyApi(Indices indices, StandbyInbox inbox, Controllers co
             .withBodyUpTo(4 * ENOUGH_BYTES),
         Route.of("POST", "/{index}/_held/greeting", Access.TAKEDOWN, on(this::greet))
             .taking(SameIndex.PARAMETERS),
-        Route.of("POST", "/{index}/_held/baton", Access.TAKEDOWN, request -> indices.attempt(names -> offer(request, indexOf(request, names))))
+        Route.of(
+                "POST",
+                "/{index}/_held/baton",
+                Access.TAKEDOWN,
+                request -> indices.attempt(names -> offer(request, indexOf(request, names))))
             .taking("token previous " + SameIndex.PARAMETERS),
         Route.of(
                 "DELETE",
@@ -86,10 +90,20 @@ public record HeldStandbyApi(Indices indices, StandbyInbox inbox, Controllers co
 
   private CompletableFuture<Response> offer(Request request, CollectionEntry index) {
     var url = request.parameters();
-    var baton = new Baton(url.number("token", 0, 0, Long.MAX_VALUE), url.number("previous", 0, 0, Long.MAX_VALUE), 0);
+    var baton =
+        new Baton(
+            url.number("token", 0, 0, Long.MAX_VALUE),
+            url.number("previous", 0, 0, Long.MAX_VALUE),
+            0);
     return inbox
         .offer(index, baton)
-        .thenApply(held -> TreeResponse.of(JsonNodeFactory.instance.objectNode().put("acknowledged", true).put("token", held)));
+        .thenApply(
+            held ->
+                TreeResponse.of(
+                    JsonNodeFactory.instance
+                        .objectNode()
+                        .put("acknowledged", true)
+                        .put("token", held)));
   }
 
   private CompletableFuture<?> hold(Request request, CollectionEntry index) {

@@ -123,8 +123,7 @@ public record StandbyApi(
     Standby.Link given =
         body.node("link") == null ? null : StandbyLinkJson.parse(body.object("link"));
     body.finish();
-    boolean resumes =
-        given != null && isSuspended(member.id(), given);
+    boolean resumes = given != null && isSuspended(member.id(), given);
     return given != null
         ? set(
             request,
@@ -141,7 +140,8 @@ public record StandbyApi(
   }
 
   private boolean isSuspended(int member, Standby.Link link) {
-    return collections.catalog().standbysOf(member).stream().anyMatch(each -> each.isSuspended() && each.link().id().equals(link.id()));
+    return collections.catalog().standbysOf(member).stream()
+        .anyMatch(each -> each.isSuspended() && each.link().id().equals(link.id()));
   }
 
   /** To stop waiting for a broken link must not take that link, so not every change tries it. */
@@ -158,14 +158,21 @@ public record StandbyApi(
         tryLink
             ? links.greet(link, LineageIdentity.NONE, LINK_NANOS)
             : completedFuture(Optional.empty());
-    return tried.thenCompose(obstacle -> obstacle.isEmpty() && change.resumes() ? links.batons().takeBack(link) : completedFuture(obstacle)).thenCompose(
-        obstacle -> {
-          if (obstacle.isPresent()) {
-            throw ApiException.badRequest(
-                "nothing was changed, since this cluster cannot use the link: " + obstacle.get());
-          }
-          return give(request, change);
-        });
+    return tried
+        .thenCompose(
+            obstacle ->
+                obstacle.isEmpty() && change.resumes()
+                    ? links.batons().takeBack(link)
+                    : completedFuture(obstacle))
+        .thenCompose(
+            obstacle -> {
+              if (obstacle.isPresent()) {
+                throw ApiException.badRequest(
+                    "nothing was changed, since this cluster cannot use the link: "
+                        + obstacle.get());
+              }
+              return give(request, change);
+            });
   }
 
   private CompletableFuture<?> remove(Request request, CollectionEntry member) {

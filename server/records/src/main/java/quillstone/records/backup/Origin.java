@@ -39,7 +39,8 @@ import quillstone.model.schema.LineageIdentity;
  *     it may lack their acknowledged writes and takedowns. In order of name
  * @param sharing the marks of the lineage that shared their takedowns with the index before any of
  *     it was read. Empty in all but a backup, and in those of earlier releases
- * @param copy null unless the cluster ran on copies of its data folders: the mark of that {@link Branch}
+ * @param copy null unless the cluster ran on copies of its data folders: the mark of that {@link
+ *     Branch}
  */
 public record Origin(
     String cluster,

@@ -73,7 +73,8 @@ public final class BatonExchange {
     }
     var _ =
         offer(link)
-            .exceptionally(_ -> Optional.of("the controllers cannot confirm that this cluster is no copy"))
+            .exceptionally(
+                _ -> Optional.of("the controllers cannot confirm that this cluster is no copy"))
             .thenAccept(
                 obstacle -> {
                   underWay.remove(link, own);
@@ -112,7 +113,8 @@ public final class BatonExchange {
               if (!baton.fits(answer.token())) {
                 return controllers
                     .read(ANSWER_NANOS)
-                    .thenCompose(_ -> batonOf(link).equals(baton) ? suspend(link, baton) : offer(link));
+                    .thenCompose(
+                        _ -> batonOf(link).equals(baton) ? suspend(link, baton) : offer(link));
               }
               admitted.add(link.id());
               if (answer.token() == baton.token() && isDue(baton)) {

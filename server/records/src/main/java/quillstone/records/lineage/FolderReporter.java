@@ -16,7 +16,10 @@ import quillstone.model.schema.ControllerFolders;
 import quillstone.model.schema.Offsite;
 import quillstone.model.schema.Standby;
 
-/** Keeps a controller's part of the cluster's and each standby's {@link ControllerFolders}. Owned by the loop. */
+/**
+ * Keeps a controller's part of the cluster's and each standby's {@link ControllerFolders}. Owned by
+ * the loop.
+ */
 public final class FolderReporter {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
@@ -26,14 +29,16 @@ public final class FolderReporter {
   private final ControllerFolders.Folder folder;
   private boolean reporting;
 
-  private FolderReporter(Loop loop, ControlClient client, NodeId self, ControllerFolders.Folder folder) {
+  private FolderReporter(
+      Loop loop, ControlClient client, NodeId self, ControllerFolders.Folder folder) {
     this.loop = loop;
     this.client = client;
     this.self = self;
     this.folder = folder;
   }
 
-  public static void start(Loop loop, ControlClient client, NodeId self, ControllerFolders.Folder folder) {
+  public static void start(
+      Loop loop, ControlClient client, NodeId self, ControllerFolders.Folder folder) {
     var reporter = new FolderReporter(loop, client, self, folder);
     client.watch(loop, _ -> reporter.review());
   }
@@ -44,7 +49,9 @@ public final class FolderReporter {
     if (reporting
         || state.featureVersion() < FeatureVersion.COVERAGE
         || state.catalog().shards().isEmpty()
-        || Stream.concat(Stream.of(offsite.branch().folders()), offsite.standbys().stream().map(Standby::knownFolders))
+        || Stream.concat(
+                Stream.of(offsite.branch().folders()),
+                offsite.standbys().stream().map(Standby::knownFolders))
             .allMatch(known -> known.after(self, folder).equals(known))) {
       return;
     }

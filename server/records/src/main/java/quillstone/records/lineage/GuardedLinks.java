@@ -88,7 +88,9 @@ public record GuardedLinks(
     }
     long deadlineNanos = loop.nanos() + timeoutNanos;
     var admission = new CompletableFuture<Optional<String>>();
-    loop.execute(() -> loop.schedule(Math.max(0, timeoutNanos), () -> admission.complete(Optional.of(LATE))));
+    loop.execute(
+        () ->
+            loop.schedule(Math.max(0, timeoutNanos), () -> admission.complete(Optional.of(LATE))));
     var _ = batons.compare(link).thenAccept(admission::complete);
     return admission.thenCompose(
         obstacle ->

@@ -91,9 +91,11 @@ public record StandbyInbox(CollectionService collections) {
             })
         .handle(
             (confirmed, _) -> {
-              long held = requireNonNullElse(confirmed, controllers.state().batons()).heldIn(index.id());
+              long held =
+                  requireNonNullElse(confirmed, controllers.state().batons()).heldIn(index.id());
               if (confirmed == null && !baton.fits(held)) {
-                throw new ApiException(503, "unavailable_shards_exception", "its controllers do not answer");
+                throw new ApiException(
+                    503, "unavailable_shards_exception", "its controllers do not answer");
               }
               return held;
             });
