@@ -122,3 +122,7 @@ Traffic began a minute after the load. The second step, after five minutes of it
 | Stolen | 0.08 | 0.12 |
 
 **The slowest pass overran the 600 s that this setting gives it.** The default gives 1,800 s. A pass yields to searches for the first quarter of its time, so its length grows with the setting. The median node wrote 11 GB for erasure during the steps.
+
+## With the coordinator's loop counted as a queue
+
+**The question.** Nine in ten of the partial answers at 35,000 named a busy coordinator, and admission [now counts that loop](../floods.md). Does a sustained overload then leave the admitted searches complete, where the build before did not, on the same machines? And does 25,000 still hold with the heap's new table? One machine cannot say: its data nodes fill long before a coordinator's loop does.
