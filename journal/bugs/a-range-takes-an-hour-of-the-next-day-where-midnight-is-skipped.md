@@ -13,3 +13,5 @@
 **Test.** `ClockChangesTest`.
 
 **Cost.** None.
+
+**A second tester,** a model, found the same where a day's last hour is skipped (case `a-range-takes-an-hour-of-the-next-day-where-a-days-last-hour-is-skipped`), since the first fix took the later of two 23:59s and not the next day's start.

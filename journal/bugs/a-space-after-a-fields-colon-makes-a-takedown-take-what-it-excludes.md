@@ -13,3 +13,5 @@ We first gave a search with no hits the same 400. That also refused pasted text 
 **Tests.** New rows of `DroppedClausesTest.onlyASearchGoesOnWithoutAClause` and of `SearchBoxTest`.
 
 **Cost.** Such text must be in quotes in a job, a filter or a saved search.
+
+**A second tester,** a model, did the same with a misspelled or escaped name, `_id`, a pasted dash, `!=` and `>` (case `a-misspelled-field-with-a-space-makes-a-takedown-take-what-it-excludes`). Within an exclusion, any name before such a sign is now refused, mapped or not.

@@ -11,3 +11,5 @@
 **Tests.** `SearchBoxTest.anOperatorAmongAlternativesIsOneOfThem`, and rows of `DroppedClausesTest.onlyASearchGoesOnWithoutAClause`.
 
 **Cost.** None.
+
+**A second tester,** a model, found `AND` and `NOT` still lost at the ends of a list (case `the-search-box-drops-andorra-from-the-ends-of-a-list`). They are now alternatives there too.

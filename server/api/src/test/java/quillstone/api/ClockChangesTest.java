@@ -23,6 +23,7 @@ class ClockChangesTest {
   @CsvSource({
     "America/Sao_Paulo, 2017-10-15",
     "America/Sao_Paulo, 2018-02-17",
+    "Asia/Dhaka, 2009-06-19",
     "America/Havana, 2019-11-03"
   })
   void aDayRunsFromItsStartToThatOfTheNext(ZoneId zone, LocalDate day) {

@@ -101,6 +101,13 @@ class DroppedClausesTest {
           [OR]     ; {'search_box':{'query':'smith AND OR jones'}}
           [OR]     ; {'search_box':{'query':'smith -folder:(CA OR WA OR)'}}
           [minus]  ; {'search_box':{'query':'year:(-5 OR -10)'}}
+          [hled]   ; {'search_box':{'query':'smith -hled: true'}}
+          [hled]   ; {'search_box':{'query':'smith NOT (a OR hled: true)'}}
+          [hled]   ; {'bool':{'must_not':{'search_box':{'query':'hled = true'}}}}
+          [held]   ; {'search_box':{'query':'smith –held: true'}}
+          [held]   ; {'search_box':{'query':'smith !held: true'}}
+          [held]   ; {'search_box':{'query':'smith held != true'}}
+          [filed]  ; {'search_box':{'query':'smith -filed>2015'}}
           [AND]    ; {'search_box':{'query':'smith NOT AND sealed'}}
           [NOT]    ; {'search_box':{'query':'smith -(sealed NOT news OR order)'}}
           [body]   ; {'search_box':{'query':'smith -(will (-trust)^2)'}}

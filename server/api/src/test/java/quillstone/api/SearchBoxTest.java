@@ -64,6 +64,10 @@ class SearchBoxTest {
           warden habeas OR the => h
           habeas OR mandamus => h m n
           mandamus -kind: news => m
+          mandamus -_id: n => m
+          kind:(AND OR news) => n
+          mandamus -kind:(NOT|news) => m
+          mandamus -kind:(news|NOT) => m
           mandamus NOT kind : news => m
           mandamus -kind: (news OR record) => m
           habeas|patent => h p

@@ -55,6 +55,11 @@ record BoxNames(Context context, Mapping searched) {
     context.dropped().missing(name);
   }
 
+  /** Whether the whole search box is excluded. */
+  boolean isInExclusion() {
+    return context.dropped().isInExclusion();
+  }
+
   /** For what is searched as text, but may have been meant as a condition on a field. */
   void reportDoubt(String fault) {
     context.dropped().unfit(fault);

@@ -111,6 +111,12 @@ final class BoxOperators {
 
   /** One with nothing to its left to act on is text, as in {@code OR Books}. */
   void addOperator(BoxToken token) {
+    if (token.kind() == Kind.OR
+        && items.isEmpty()
+        && waiting.size() == 1
+        && isFirstAlternative(waiting.getFirst(), token)) {
+      addOperand(Word.plain(waiting.removeFirst().text()));
+    }
     if (!negates(token.kind())
         && !waiting.isEmpty()
         && !isOperandOf(waiting.getLast().kind(), token)) {
@@ -133,6 +139,11 @@ final class BoxOperators {
       }
       waiting.add(token);
     }
+  }
+
+  /** As in {@code AND OR FRA} and {@code NOT|FRA}, but not in {@code NOT OR}. */
+  private static boolean isFirstAlternative(BoxToken first, BoxToken or) {
+    return SPELLED.contains(first.text()) && !isOperandOf(first.kind(), or);
   }
 
   /** An operator that follows {@code OR} and gets no operand is one, as in {@code CA|OR|WA}. */
@@ -162,7 +173,8 @@ final class BoxOperators {
   void lackOperand() {
     refuseConnector();
     // A headline may end in "GUILTY OR NOT".
-    if (!waiting.isEmpty() && waiting.getLast().kind() == Kind.OR) {
+    if (!waiting.isEmpty()
+        && (waiting.getLast().kind() == Kind.OR || waiting.getFirst().text().startsWith("|"))) {
       takeSpelledAlternative();
     }
     if (isExcluded && !waiting.isEmpty() && waiting.getFirst().text().equals("OR")) {

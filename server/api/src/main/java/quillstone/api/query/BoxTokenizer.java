@@ -31,8 +31,9 @@ final class BoxTokenizer {
 
   /** A name that is not joined to its value as it should be, or else prose. */
   private static final Pattern LOOSE_NAME =
-      pattern("([^\\s():：=\"|\\\\]++)\\s*+([:：=])(?!//)\\s*+");
+      pattern("([\\p{Pd}−!]*+)((?:\\\\.|[^\\s():：=!<>\"|\\\\])++)\\s*+(:|[：=<>]|!=)(?!//)\\s*+");
 
+  private static final List<String> META_NAMES = List.of("_id", "_index", "_exists_");
   private static final Pattern VALUE = pattern("(?!%s|&&)[^)|]".formatted(SPELLED));
   private static final Pattern DASHES = pattern("[\\p{Pd}−!]++");
 
@@ -116,6 +117,9 @@ final class BoxTokenizer {
   /** One for each open parenthesis, and one for what is outside them all. */
   private final Deque<Scope> scopes = new ArrayDeque<>(List.of(Scope.ANY_FIELD));
 
+  /** How many of the open parentheses are excluded, or within such. */
+  private int excludedDepth;
+
   private int at;
   private boolean touches;
 
@@ -148,6 +152,7 @@ final class BoxTokenizer {
       } else if ((hasConnectors && operator(OF_CONNECTORS)) || operator(OPERATORS)) {
         if (tokens.getLast().kind() == Kind.CLOSE && scopes.size() > 1) {
           scopes.pop();
+          excludedDepth = Math.max(0, excludedDepth - 1);
         }
       } else if (bangExcludes && take(BANG)) {
         add(Kind.MINUS, matcher.group());
@@ -209,24 +214,36 @@ final class BoxTokenizer {
 
   /**
    * No prose has a negation before a field's name and a colon, so {@code -held: true} excludes.
-   * Null unless a loose name of the mapping stands here.
+   * Null unless a loose name stands here that is known, or may be a slip in an exclusion.
    */
   private @Nullable Scope looseName(Scope around) {
-    if (!isAt(LOOSE_NAME) || !names.isMapped(matcher.group(1))) {
+    if (!isAt(LOOSE_NAME)) {
       return null;
     }
-    String name = matcher.group(1);
-    boolean hasColon = matcher.group(2).equals(":");
+    boolean dashed = !matcher.group(1).isEmpty();
+    String name = TypedWord.unescaped(matcher.group(2));
+    boolean hasColon = matcher.group(3).equals(":");
     int start = at;
-    at = matcher.end();
-    if (hasColon && isAt(VALUE) && (follows(Kind.MINUS) || follows(Kind.NOT))) {
+    int end = matcher.end();
+    boolean isJoined = isAt(ANY_NAME);
+    boolean isKnown = names.isMapped(name) || (!isJoined && META_NAMES.contains(name));
+    at = end;
+    if (isKnown && hasColon && !dashed && followsNegation() && isAt(VALUE)) {
       return field(name);
     }
     at = start;
+    boolean mayExclude = dashed || followsNegation() || excludedDepth > 0 || names.isInExclusion();
+    if (!isKnown && (isJoined || !mayExclude || name.codePoints().noneMatch(Character::isLetter))) {
+      return null;
+    }
     names.reportDoubt(
         "has [%s] apart from its value: write %1$s:value with no space, or put the text in quotes"
             .formatted(name));
     return around;
+  }
+
+  private boolean followsNegation() {
+    return follows(Kind.MINUS) || follows(Kind.NOT) || follows(Kind.BUT_NOT);
   }
 
   private Scope field(String name) {
@@ -258,6 +275,7 @@ final class BoxTokenizer {
     if (text.charAt(at) == '(' && !startsWord()) {
       at++;
       scopes.push(scope);
+      excludedDepth += excludedDepth > 0 || followsNegation() ? 1 : 0;
       add(Kind.OPEN, "(");
     } else if (take(PHRASE)) {
       String slop = matcher.group(2);

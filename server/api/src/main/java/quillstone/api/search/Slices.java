@@ -2,7 +2,6 @@ package quillstone.api.search;
 
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.NameList;
 import quillstone.api.input.Options;
@@ -59,7 +58,8 @@ final class Slices {
       return new Slice(id, count);
     }
     EarlyNames early = catalog.earlyNames();
-    return (direct ? Stream.of(names.getFirst()) : names.stream().filter(asked::takes))
+    return names.stream()
+        .filter(asked::takes)
         .map(name -> early.runsOf(name, names.getFirst()))
         .filter(shards -> shards > 0)
         .findFirst()

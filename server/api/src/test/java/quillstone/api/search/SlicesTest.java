@@ -47,6 +47,29 @@ class SlicesTest {
   }
 
   @Test
+  void soDoesOneOfAPatternThatFitsTheAliasAndBothIndices() {
+    CollectionEntry old = index("filings-1", 0, 6, ALIAS);
+    CollectionEntry copy = index("filings-2", 6, 6, ALIAS);
+    CollectionCatalog before = catalogOf(old);
+    CollectionCatalog swapped = catalogOf(copy).with(before.earlyNames());
+
+    assertThat(idsOf("filings*", copy, swapped, /* upgraded= */ true, 0, 2))
+        .isEqualTo(idsOf("filings*", old, before, /* upgraded= */ true, 0, 2));
+  }
+
+  @Test
+  @KnownBug("slices-of-a-pattern-do-not-fit-across-the-first-indexs-swap")
+  void soDoesOneOfAPatternThatFitsOnlyTheIndices() {
+    CollectionEntry old = index("news-1", 0, 6, ALIAS);
+    CollectionEntry copy = index("news-2", 6, 6, ALIAS);
+    CollectionCatalog before = catalogOf(old);
+    CollectionCatalog swapped = catalogOf(copy).with(before.earlyNames());
+
+    assertThat(idsOf("news-*", copy, swapped, /* upgraded= */ true, 0, 2))
+        .isEqualTo(idsOf("news-*", old, before, /* upgraded= */ true, 0, 2));
+  }
+
+  @Test
   void soDoesOneOfAnAliasOfUnlikeIndices() {
     CollectionEntry second = index("second", 3, 6, ALIAS);
     CollectionCatalog both = catalogOf(index("first", 0, 3, ALIAS), second);

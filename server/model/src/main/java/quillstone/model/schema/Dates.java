@@ -10,7 +10,6 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -141,11 +140,11 @@ public final class Dates {
     return inZone(time, ownZone == null ? zone : ZoneId.of(ownZone));
   }
 
-  /** A day whose last hour is repeated ends with the repetition. */
+  /** A day ends where the next begins, even if its last hour is repeated or skipped. */
   static Instant inZone(LocalDateTime time, ZoneId zone) {
-    ZonedDateTime first = time.atZone(zone);
-    boolean endsDay = time.toLocalTime().equals(LocalTime.MAX);
-    return (endsDay ? first.withLaterOffsetAtOverlap() : first).toInstant();
+    return time.toLocalTime().equals(LocalTime.MAX)
+        ? time.toLocalDate().plusDays(1).atStartOfDay(zone).toInstant().minusNanos(1)
+        : time.atZone(zone).toInstant();
   }
 
   private static int part(Matcher iso, int group, int ifMissing) {
