@@ -1,5 +1,6 @@
 package quillstone.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.X;
@@ -109,6 +110,65 @@ class StrandedWritesTest {
     assertThat(script.world.await(own("old").levelAll(2 * SECONDS)).complete()).isTrue();
     script.crash(holder);
     assertThat(isLiveIn("old")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7})
+  void noPutThatGot500IsStoredAfterTheHearingOfARollover(long external) {
+    Fabric.Rule slow = script.fabric.hold(Script.any(Request.Store.class).and(Script.sentBy(X)));
+    var put = begin(script.put(external), slow);
+    rollOver();
+    assertThat(entry("old").awaitsHearing()).isFalse();
+    assertThat(script.world.await(put)).isInstanceOf(Outcome.Unknown.class);
+
+    slow.lift();
+    script.world.runFor(5 * SECONDS);
+
+    assertThat(isLiveIn("old")).isFalse();
+  }
+
+  @Test
+  void aPutThatARolloverOnlyInterruptsIsAcknowledged() {
+    Fabric.Rule slow = script.fabric.hold(Script.any(Request.Store.class).and(Script.sentBy(X)));
+    var put = begin(script.put(), slow);
+    var _ = service().changeAliases(rollover(), false, TERMS);
+    script.world.runFor(SECONDS / 10);
+    assertThat(entry("old").awaitsHearing()).isTrue();
+
+    slow.lift();
+
+    assertThat(script.world.await(put)).isInstanceOf(Outcome.Written.class);
+  }
+
+  @Test
+  void aTakedownThatARolloverOvertakesIsNotAcknowledged() {
+    Fabric.Rule slow = script.fabric.hold(Script.any(Request.Store.class).and(Script.sentBy(X)));
+    var takedown = begin(script.takedown(), slow);
+    rollOver();
+
+    slow.lift();
+
+    assertThat(script.world.await(takedown)).isInstanceOf(Outcome.Unknown.class);
+    assertThat(script.world.await(begin(script.takedown(), slow)))
+        .isInstanceOf(Outcome.Written.class);
+  }
+
+  /** Sends a client's write to the old index, and returns once the rule has met it. */
+  private CompletableFuture<Outcome> begin(Write write, Fabric.Rule rule) {
+    CollectionService own = script.cluster.node(X).front().collections();
+    var outcomes =
+        own.documentsOf(entry("old"), CollectionService.Entrance.CLIENT)
+            .write(List.of(write), 5 * SECONDS);
+    script.await(() -> rule.count() > 0);
+    return outcomes.thenApply(List::getFirst);
+  }
+
+  private void rollOver() {
+    script.world.await(service().changeAliases(rollover(), false, TERMS));
+  }
+
+  private List<Alias.Action> rollover() {
+    return List.of(new Alias.Add(entry("new").id(), "current", "", true));
   }
 
   private void strand(String name, Write write, NodeId holder, Absence how) {

@@ -1,5 +1,7 @@
 package quillstone.api.document;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +35,15 @@ import quillstone.model.document.Write;
  */
 record SpanningAlias(String alias, Index target, List<Index> others, LongSupplier clock) {
   private static final int READS_PER_ROUND = 2000;
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Indices.OFF_LOOP);
+
+  /** The write is tried again, by the names as they are then. */
+  private static final WriteResult ROLLING_OVER =
+      WriteResult.failure(
+          new Outcome.Refused(
+              Outcome.Reason.INDEX_CHANGED, "the alias is rolling over: send it again"));
+
   private static final CompletableFuture<Map<Integer, WriteResult>> NONE =
       completedFuture(Map.of());
 
@@ -84,7 +95,12 @@ record SpanningAlias(String alias, Index target, List<Index> others, LongSupplie
         IntStream.range(0, writes.size()).filter(i -> writes.get(i).deletes()).toArray();
     var hearings = new ArrayList<CompletableFuture<Void>>();
     for (Index other : deletes.length == 0 ? List.<Index>of() : others) {
-      if (requireNonNull(other.entry().aliases().get(alias)).writtenUntil() != 0) {
+      if (requireNonNull(other.entry().aliases().get(alias)).awaitsHearing()) {
+        if (other.entry().hasJustRolledOver()) {
+          return CompletableFuture.runAsync(
+              () -> IntStream.of(deletes).forEach(place -> refusals.put(place, ROLLING_OVER)),
+              AFTER_A_PAUSE);
+        }
         String risk = "alias [%s] would show after this delete".formatted(alias);
         hearings.add(
             EveryReplica.hear(other.entry(), other.documents(), timeouts.getAsLong(), risk));

@@ -223,7 +223,9 @@ public final class AliasChange {
       if (heedsWrites && !onlyRead && !write.contains(entry.id())) {
         until = old == null || wrote.contains(entry.id()) ? revision : old.writtenUntil();
       }
-      editable(entry).put(name, aliasOf(entry, name).withHistory(spans, onlyRead, until));
+      Alias alias = aliasOf(entry, name).withHistory(spans, onlyRead, until);
+      boolean heard = old != null && old.heard() && old.writtenUntil() == until;
+      editable(entry).put(name, heard ? alias.heardIn(revision) : alias);
     }
   }
 

@@ -335,16 +335,15 @@ class CatalogTransitionTest {
   void aFormerWriteIndexAwaitsAHearingInAViewSinceItsRollover() {
     int next = open("next");
     apply(rename(add(0, "feed")));
-    long early = named("archive").revision();
     assertThat(named("archive").awaitsHearing()).isFalse();
     apply(rename(new Alias.Add(next, "feed", "", true)));
     long rolled = named("archive").revision();
-    apply(new CollectionCommand.Heard(0, early));
+    apply(new CollectionCommand.Heard(0, rolled));
     apply(rename(new Alias.Add(0, "feed", "", false)));
     assertThat(named("archive").awaitsHearing()).isTrue();
     assertThat(named("next").awaitsHearing()).isFalse();
 
-    apply(new CollectionCommand.Heard(0, rolled));
+    apply(new CollectionCommand.Heard(0, named("archive").revision()));
     apply(rename(add(0, "feed")));
 
     assertThat(named("archive").awaitsHearing()).isFalse();

@@ -12,10 +12,11 @@ import quillstone.model.wire.Tag;
  * @param since the revision at which this collection got the name
  * @param hasSpanned whether the name has stood for several lineages at once, and so for none of
  *     them
- * @param writtenUntil a view in which writes to the name no longer went to this collection, while a
- *     replica that has not been heard since may alone have one. Otherwise 0
+ * @param writtenUntil the revision at which writes to the name last left this collection, or 0. A
+ *     put that was on its way may still be stored at that revision, and at no later one
  * @param onlyRead whether it is on record that none has gone to this collection's lineage. Nothing
  *     is on record of an alias that 0.6 made
+ * @param heard whether every replica has been heard since, so that none alone has such a put
  */
 public record Alias(
     String filter,
@@ -23,7 +24,8 @@ public record Alias(
     long since,
     boolean hasSpanned,
     @Added(2) long writtenUntil,
-    @Added(3) boolean onlyRead) {
+    @Added(3) boolean onlyRead,
+    @Added(4) boolean heard) {
   /** Of all collections together. */
   public static final int MAX_ALIASES = 5000;
 
@@ -47,15 +49,21 @@ public record Alias(
   public record RemoveIndex(int collection) implements Action {}
 
   public Alias(String filter, @Nullable Boolean writeIndex, long since, boolean hasSpanned) {
-    this(filter, writeIndex, since, hasSpanned, 0, false);
+    this(filter, writeIndex, since, hasSpanned, 0, false, false);
   }
 
   public Alias withHistory(boolean spanned, boolean read, long until) {
-    return new Alias(filter, writeIndex, since, spanned, until, read);
+    return new Alias(filter, writeIndex, since, spanned, until, read, false);
   }
 
-  /** Once every replica of its collection has been heard in this view. */
-  public Alias heardIn(long view) {
-    return writtenUntil > view ? this : withHistory(hasSpanned, onlyRead, 0);
+  public boolean awaitsHearing() {
+    return writtenUntil != 0 && !heard;
+  }
+
+  /** Once every replica of its collection has been heard under this revision. */
+  public Alias heardIn(long revision) {
+    return awaitsHearing() && revision > writtenUntil
+        ? new Alias(filter, writeIndex, since, hasSpanned, writtenUntil, onlyRead, true)
+        : this;
   }
 }

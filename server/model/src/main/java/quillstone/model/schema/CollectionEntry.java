@@ -103,7 +103,19 @@ public record CollectionEntry(
    * Whether an alias's writes have left it, and {@linkplain Alias#writtenUntil may be stranded}.
    */
   public boolean awaitsHearing() {
-    return aliases.values().stream().anyMatch(alias -> alias.writtenUntil() != 0);
+    return aliases.values().stream().anyMatch(Alias::awaitsHearing);
+  }
+
+  /** Whether they have left it at this very revision, which is too early for a hearing. */
+  public boolean hasJustRolledOver() {
+    return aliases.values().stream()
+        .anyMatch(alias -> alias.awaitsHearing() && alias.writtenUntil() >= revision);
+  }
+
+  /** Whether a put that began under that revision could now be stored behind such a hearing. */
+  public boolean hasRolledOverSince(long begun) {
+    return aliases.values().stream()
+        .anyMatch(alias -> begun < alias.writtenUntil() && alias.writtenUntil() < revision);
   }
 
   /** Once every replica has been heard in this view. */

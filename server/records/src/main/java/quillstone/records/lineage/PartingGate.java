@@ -23,6 +23,9 @@ import quillstone.model.schema.PendingJoin;
  * takedown that settled before is found, and any other has a coordinator which knows of the parting
  * or of the move. It ends the one, and after the other it is not acknowledged.
  *
+ * <p>Nor is one whose alias has come to span lineages meanwhile, as by a rollover. A put through
+ * that may have looked for the takedown too early, and stored the document in the other lineage.
+ *
  * @param collection as it was when the call's name was looked up
  */
 public record PartingGate(
@@ -34,6 +37,7 @@ public record PartingGate(
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    CollectionCatalog before = service.catalog();
     CompletableFuture<List<Outcome>> call = documents.write(writes, terms);
     if (collection.aliases().isEmpty()
         || writes.stream().noneMatch(write -> write.action() == Action.TAKEDOWN)) {
@@ -44,7 +48,7 @@ public record PartingGate(
             endPartings(terms)
                 .thenApply(
                     ended ->
-                        ended && !hasLostAlias(service.catalog())
+                        ended && !hasLostAlias(before, service.catalog())
                             ? outcomes
                             : outcomes.stream().map(PartingGate::withheld).toList()));
   }
@@ -59,8 +63,8 @@ public record PartingGate(
     return all.completeOnTimeout(false, terms.timeoutNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Whether one has left the collection's lineage for others. */
-  private boolean hasLostAlias(CollectionCatalog catalog) {
+  /** Whether one has left the collection's lineage, or no longer stands for that alone. */
+  private boolean hasLostAlias(CollectionCatalog before, CollectionCatalog catalog) {
     if (catalog.isCurrent(collection)) {
       return false;
     }
@@ -68,7 +72,10 @@ public record PartingGate(
     int lineage = (now == null ? collection : now).lineage();
     for (String alias : collection.aliases().keySet()) {
       List<CollectionEntry> holders = catalog.withAlias(alias);
-      if (!holders.isEmpty() && holders.stream().noneMatch(it -> it.lineage() == lineage)) {
+      boolean spanned =
+          before.withAlias(alias).stream().anyMatch(it -> it.lineage() != collection.lineage());
+      if (holders.stream().anyMatch(it -> it.lineage() != lineage)
+          && (!spanned || holders.stream().noneMatch(it -> it.lineage() == lineage))) {
         return true;
       }
     }

@@ -544,6 +544,8 @@ final class Operation {
       finish(new Outcome.Unknown("the mapping of one of its fields has changed meanwhile"));
     } else if (exposed && isOvertakenCopy(catalog)) {
       finish(new Outcome.Unknown("an alias change has overtaken the copy"));
+    } else if (exposed && isBehindRollover(catalog)) {
+      finish(new Outcome.Unknown("an alias of the index has rolled over meanwhile"));
     } else if (exposed) {
       for (Copy edge : catalog.copies().from(documentCall.collection().id())) {
         copiedInView = Math.max(copiedInView, edge.revision());
@@ -552,6 +554,15 @@ final class Operation {
         goByBallot();
       }
     }
+  }
+
+  /** If it were sent again, it could arrive after a delete through the alias has looked for it. */
+  private boolean isBehindRollover(CollectionCatalog catalog) {
+    CollectionEntry begun = documentCall.collection();
+    return last.write != null
+        && isPut(last)
+        && !catalog.isCurrent(begun)
+        && requireNonNull(catalog.ownerOf(key.shard())).hasRolledOverSince(begun.revision());
   }
 
   /** If it were sent again, it could arrive after a catch-up has heard all the replicas. */
