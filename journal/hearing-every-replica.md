@@ -14,10 +14,10 @@ A write that got no acknowledgement can be on one replica alone. Six cases had o
 | --- | --- | --- |
 | `JoinCheck` | each side's members | the other side has no document |
 | `RolloverHearings`, and `SpanningAlias` for a delete | an alias's former write index | that has been heard since the rollover |
-| `CatchUp` | the target | the order is enough (below) |
+| `CatchUp` | the target | the order is enough (below), which it is not between two lineages |
 | `WholeUpdate`, `LateFieldSettlement`, `InheritedFields`, `NewFieldAliases` | the index | |
 
-`Operation.endIfOutdated` keeps a paused coordinator from sending past it: a put whose stored value has been mapped, and a copier's write once a catch-up has begun.
+`Operation.endIfOutdated` keeps a paused coordinator from sending past it: a put whose stored value has been mapped, a copier's write once a catch-up has begun, and a put from before a rollover.
 
 ## Options
 

@@ -8,8 +8,6 @@
 
 **Fix.** A settlement goes on while the members and their phases are the same, and reports the latest revision. A sweep that is broken off keeps what it has learnt. With the new fields, the move then took 65 s too.
 
-**Limit.** The check before an implied join still begins again at each new revision. It only reads, and so is several times shorter.
+**The check before an implied join** began again at each new revision too, and the move was refused after five. Each entry now says since which revision it has only gained fields or a routing, or been shut or opened, and the controllers accept a check from that one on (`SeenLineages`). The same goes for a reindex that joins, and for an alias that leaves a lineage. A change of those indices' aliases still makes it begin again, since the move may then mean something else.
 
 **Tests.** `LongJoinTest`, which failed first, and `FinishedTakedownsTest.walksThatAreBrokenOffAddUp`.
-
-**Still open.** A change of aliases is now refused once five of its checks have been overtaken. `LongJoinTest.anAliasMovesThoughItsIndexKeepsChanging` shows one of them, and is expected to fail.

@@ -12,4 +12,4 @@ Case: `restore-begun-on-b975c48-is-resumed-with-another-backup`. Found by the op
 
 **Test.** `CutShortRestoreTest`.
 
-**Limit.** The walk reads one fresh replica of each shard. A write of the first backup that reached only a replica which is away is not seen, so upgrade with every node running.
+**An absent replica** may alone have a write of the first backup. So the walk of such a cluster first hears every replica, and gets a 503 that names the node.

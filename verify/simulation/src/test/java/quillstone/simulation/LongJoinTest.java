@@ -22,7 +22,6 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
-import quillstone.testkit.KnownBug;
 
 /** A join has more takedowns to copy than fit between two changes, or into one request. */
 class LongJoinTest {
@@ -80,7 +79,6 @@ class LongJoinTest {
   }
 
   @Test
-  @KnownBug("a-long-join-never-ends-while-its-index-changes")
   void anAliasMovesThoughItsIndexKeepsChanging() {
     Alias.Action served = new Alias.Add(entry("old").id(), "live", "", null);
     script.world.await(service.changeAliases(List.of(served), false, TERMS));

@@ -18,6 +18,7 @@ import quillstone.system.harness.RunningCluster;
 class AbsentReplicaTest {
   private static final String EXCLUDING =
       "{'filter':{'bool':{'must_not':{'term':{'sealed':true}}}}}";
+  private static final String SEPARATE = "?lineage=separate";
   private static final String SEALED = "{'properties':{'sealed':{'type':'boolean'}}}";
 
   /** A job that has written says 500 in place of 503. */
@@ -35,6 +36,7 @@ class AbsentReplicaTest {
       copy(calls, "numbered", "", ",'version_type':'external'");
       copy(calls, "partial", ",'query':{'ids':{'values':['1']}}", "");
       copy(calls, "dropped", "", "");
+      copy(calls, "apart", "", "", SEPARATE);
       for (String name : List.of("late", "empty")) {
         calls.ok("PUT /" + name, "{'mappings':{'dynamic':false}}");
       }
@@ -50,6 +52,7 @@ class AbsentReplicaTest {
           List.of(
               () -> swap(calls, "numbered"),
               () -> swap(calls, "partial"),
+              () -> swap(calls, "apart", SEPARATE),
               () -> calls.send("DELETE /dropped-1", ""),
               () -> calls.send("DELETE /meanwhile/_doc/1?timeout=16s", ""),
               () -> calls.send("POST /late/_update_by_query", ""));
@@ -90,18 +93,26 @@ class AbsentReplicaTest {
   }
 
   private static void copy(JsonCalls calls, String alias, String source, String dest) {
+    copy(calls, alias, source, dest, "");
+  }
+
+  private static void copy(JsonCalls calls, String alias, String source, String dest, String options) {
     calls.ok("PUT /%s-1".formatted(alias), "{'aliases':{'%s':{}}}".formatted(alias));
     calls.ok("PUT /%s-2".formatted(alias), "");
     calls.ok("PUT /%s/_doc/1".formatted(alias), "{}");
     calls.ok(
-        "POST /_reindex",
+        "POST /_reindex" + options,
         "{'source':{'index':'%1$s-1'%2$s},'dest':{'index':'%1$s-2'%3$s}}"
             .formatted(alias, source, dest));
   }
 
   private static Http.Reply swap(JsonCalls calls, String alias) {
+    return swap(calls, alias, "");
+  }
+
+  private static Http.Reply swap(JsonCalls calls, String alias, String options) {
     return calls.send(
-        "POST /_aliases",
+        "POST /_aliases" + options,
         "{'actions':[{'remove':{'index':'%1$s-1','alias':'%1$s'}},{'add':{'index':'%1$s-2','alias':'%1$s'}}]}"
             .formatted(alias));
   }

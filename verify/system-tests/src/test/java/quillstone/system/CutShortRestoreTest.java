@@ -20,6 +20,11 @@ class CutShortRestoreTest {
     Program.run("tar", "-xf", SAMPLE, "-C", sample).expectSuccess();
     Path folder = ReleasedDataTest.relocate(sample.resolve("live"));
     try (var cluster = RunningCluster.reopen(folder)) {
+      cluster.pause("n3");
+      var unheard = cluster.http("n1").get("/archive/_restore");
+      cluster.resume("n3");
+      assertThat(unheard.text()).contains("does not answer on [n3]");
+
       var resumed =
           quillstone(
               "restore",

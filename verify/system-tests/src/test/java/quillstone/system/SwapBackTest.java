@@ -8,12 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
-import quillstone.testkit.KnownBug;
 
 /** The way back from a swap stays open while a replica is away. */
 class SwapBackTest {
   @Test
-  @KnownBug("a-second-swap-back-waits-for-an-absent-replica-if-the-old-index-was-a-copy")
   void aSecondOneToACopyNeedsNoThirdReplica(@TempDir Path folder) throws IOException {
     try (var cluster = new RunningCluster(folder, 3, 1, "--heap", "512m")) {
       var calls = new JsonCalls(cluster.http("n1"));

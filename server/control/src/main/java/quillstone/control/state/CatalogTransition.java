@@ -145,7 +145,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
           case Remap remap -> remap(List.of(remap));
           case RemapAll all -> remap(all.remaps());
           case CollectionCommand.Route(int id) ->
-              entry(id).routed() ? ShardSet.EMPTY : renew(List.of(entry(id).asRouted()));
+              entry(id).routed() ? ShardSet.EMPTY : adjust(List.of(entry(id).asRouted()));
           case CollectionCommand.Heard(int id, long revision) -> hear(entry(id), revision);
           case Track track -> track(track);
           case Template template -> keep(template);
@@ -354,7 +354,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
     ids.stream()
         .filter(id -> !shut && before.catalog().copies().relative(id).replaced())
         .forEach(id -> copies.relate(id, was -> was.asReplaced(false)));
-    return renew(ids.stream().map(id -> entry(id).withShut(shut)).toList());
+    return adjust(ids.stream().map(id -> entry(id).withShut(shut)).toList());
   }
 
   /**
@@ -417,7 +417,7 @@ final class CatalogTransition implements OffsiteDraft.Views {
   private ShardSet remap(List<Remap> remaps) {
     return remaps.stream().anyMatch(check::isOutdated)
         ? ShardSet.EMPTY
-        : renew(remaps.stream().map(it -> entry(it.id()).with(it.mapping())).toList());
+        : adjust(remaps.stream().map(it -> entry(it.id()).with(it.mapping())).toList());
   }
 
   private ShardSet keep(Template template) {
@@ -561,6 +561,15 @@ final class CatalogTransition implements OffsiteDraft.Views {
   private ShardSet unsettle(int lineage) {
     unsettled.add(lineage);
     return renew(membersOf(lineage));
+  }
+
+  /** As {@link #renew}, for a change that spoils no check of a lineage. */
+  private ShardSet adjust(List<CollectionEntry> changed) {
+    ShardSet all = renew(changed);
+    if (before.featureVersion() >= FeatureVersion.LINEAGE_HISTORY) {
+      changed.forEach(entry -> put(entry.steadyAt(shards.groups().revision())));
+    }
+    return all;
   }
 
   /** Takes these entries, in a new view. */

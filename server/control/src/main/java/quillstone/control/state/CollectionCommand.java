@@ -320,8 +320,7 @@ public sealed interface CollectionCommand {
     /** Whether the names or lineages no longer stand as they did when it was made. */
     public boolean isOutdatedIn(CollectionCatalog catalog) {
       return (seen != null && !seen.equals(NamesSeen.of(actions, catalog)))
-          || parted.entrySet().stream()
-              .anyMatch(each -> catalog.revisionOf(each.getKey()) != each.getValue());
+          || !SeenLineages.stand(parted, catalog);
     }
 
     public Rename(List<Alias.Action> actions, boolean separate) {
@@ -336,7 +335,7 @@ public sealed interface CollectionCommand {
   /**
    * A {@link Join} that a request only implies.
    *
-   * @param seen the revision at which each of their lineages was checked, and which it must have
+   * @param seen the revision at which each of their lineages was checked. See {@link SeenLineages}
    */
   @Tag(12)
   record JoinAsSeen(List<Integer> ids, Map<Integer, Long> seen) implements CollectionCommand {}

@@ -22,6 +22,7 @@ import quillstone.model.wire.Tag;
  *     quillstone.model.document.Version#isByBallot by ballot}
  * @param joined 0 while nothing is on record. Use {@link #memberSince}
  * @param joinedTo the id of the member through which it came to the rest of its lineage, if any
+ * @param steady 0 in place of the revision. Use {@link #steadySince}
  */
 public record CollectionEntry(
     CollectionSpec spec,
@@ -34,7 +35,8 @@ public record CollectionEntry(
     @Added(2) boolean shut,
     @Added(9) boolean routed,
     @Added(10) long joined,
-    @Added(11) @Nullable Integer joinedTo) {
+    @Added(11) @Nullable Integer joinedTo,
+    @Added(12) long steady) {
   /** No user's collection has a name that begins with a dot. */
   public static final String KEEPER_NAME = ".takedowns";
 
@@ -52,7 +54,7 @@ public record CollectionEntry(
 
   public static CollectionEntry opening(CollectionSpec spec, int lineage, long createdMillis) {
     return new CollectionEntry(
-        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false, 0, null);
+        spec, Phase.OPENING, lineage, 0, createdMillis, Map.of(), null, false, false, 0, null, 0);
   }
 
   /** Tells it from every other collection that the cluster ever has. */
@@ -138,8 +140,7 @@ public record CollectionEntry(
             origin,
             shut,
             routed,
-            since,
-            of);
+            since, of, steady);
   }
 
   public CollectionEntry in(Phase next) {
@@ -154,7 +155,7 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo);
+        joinedTo, steady);
   }
 
   public CollectionEntry with(Mapping mapping) {
@@ -173,7 +174,7 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo);
+        joinedTo, steady);
   }
 
   public CollectionEntry withShut(boolean now) {
@@ -188,7 +189,7 @@ public record CollectionEntry(
         now,
         routed,
         joined,
-        joinedTo);
+        joinedTo, steady);
   }
 
   public CollectionEntry asRouted() {
@@ -203,22 +204,26 @@ public record CollectionEntry(
         shut,
         true,
         joined,
-        joinedTo);
+        joinedTo, steady);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
+    return at(newLineage, newRevision, 0);
+  }
+
+  private CollectionEntry at(int newLineage, long newRevision, long newSteady) {
     return new CollectionEntry(
-        spec,
-        phase,
-        newLineage,
-        newRevision,
-        createdMillis,
-        aliases,
-        origin,
-        shut,
-        routed,
-        joined,
-        joinedTo);
+        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut, routed, joined, joinedTo, newSteady);
+  }
+
+  /** The revision since which it has at most gained fields or a routing, or been shut or opened. */
+  public long steadySince() {
+    return steady == 0 ? revision : steady;
+  }
+
+  /** At the revision of such a change. */
+  public CollectionEntry steadyAt(long newRevision) {
+    return at(lineage, newRevision, steadySince());
   }
 
   public CollectionEntry with(Map<String, Alias> others) {
@@ -233,7 +238,7 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo);
+        joinedTo, steady);
   }
 
   public CollectionEntry with(CopyOrigin other) {
@@ -248,6 +253,6 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo);
+        joinedTo, steady);
   }
 }

@@ -147,6 +147,11 @@ public record Copy(
     return stage == Stage.CHECKED || stage == Stage.FOLLOWED;
   }
 
+  /** Whether no reindex or catch-up has begun since one that ended with nothing lacking. */
+  public boolean isIdleSinceCatchUp() {
+    return hasCaughtUp() || swapped == revision;
+  }
+
   /** Whether answers from the source must first see to the target. */
   public boolean isWatched() {
     return stage == Stage.FOLLOWING || stage == Stage.CHECKING;

@@ -1,5 +1,6 @@
 package quillstone.records.api;
 
+import quillstone.api.index.EveryReplica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -284,9 +285,17 @@ public final class RestoreApi {
     Key after = paging.after(request);
     CompletableFuture<Page> read =
         progressOf(index).known().restore() == null
-            ? paging.read(Selection.EVERYTHING, after, paging.shardCount(), KnownVersions.NONE)
+            ? hearIfOfFirstRelease(index, after).thenCompose(_ -> paging.read(Selection.EVERYTHING, after, paging.shardCount(), KnownVersions.NONE))
             : CompletableFuture.completedFuture(new Page(List.of(), null));
     return read.thenApply(UnboundWrites::describe);
+  }
+
+  /** A cluster of a later release has an identity from its founding. */
+  private CompletableFuture<Void> hearIfOfFirstRelease(Index index, Key after) {
+    return controllers.state().catalog().identities().isEmpty() && after.id().isEmpty()
+        ? EveryReplica.hear(
+            index.entry(), index.documents(), EveryReplica.PATIENCE_NANOS, "is of another backup")
+        : CompletableFuture.allOf();
   }
 
   private CompletableFuture<Response> end(int collection) {

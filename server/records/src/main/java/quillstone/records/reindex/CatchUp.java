@@ -108,13 +108,15 @@ record CatchUp(
   /**
    * Whether no copy that only an absent replica of the target has can do harm. Each is then of this
    * source's own version, so the walk writes over it with a later stamp unless it is still right.
+   * It writes nothing for a takedown that another lineage has.
    */
   private static boolean outranksStrandedWrites(CatchUpRule rule, CopyRecord copies) {
     Copy edge = rule.edge();
     return rule.carries()
+        && rule.source().lineage() == rule.target().lineage()
         && (edge.plain() || edge.begun() == 0)
         && copies.into(edge.target()).stream()
-            .allMatch(other -> other.source() == edge.source() || other.hasCaughtUp());
+            .allMatch(other -> other.source() == edge.source() || other.isIdleSinceCatchUp());
   }
 
   private void hearAll(CollectionEntry target) {
