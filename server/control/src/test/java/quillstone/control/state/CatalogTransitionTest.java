@@ -110,7 +110,9 @@ class CatalogTransitionTest {
 
   @Test
   void aMillionNumbersLeaveNoTrace() {
-    apply(new CollectionCommand.Shut(List.of(0), false)); // It begins the record of copies.
+    // These begin the record of copies, and leave the entry as the last two do.
+    apply(new CollectionCommand.Shut(List.of(0), true));
+    apply(new CollectionCommand.Shut(List.of(0), false));
     int bytes = Codec.of(CollectionCatalog.class).encode(ledger.catalog()).length;
     for (int round = 0; round < 100; round++) {
       CollectionEntry scratch = create("scratch" + round, 10_000);
