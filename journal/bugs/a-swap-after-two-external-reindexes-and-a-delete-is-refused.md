@@ -1,6 +1,6 @@
 # A swap after two external reindexes and a delete is refused
 
-**Open.** Found by a tester, a model. Its case has the same name.
+**Fixed.** Found by a tester, a model. Its case has the same name.
 
 **How it showed.** After a reindex with `version_type=external`, a plain delete and the same reindex again, the swap got 400 "a lower external version". Nothing is lost.
 
@@ -10,6 +10,8 @@
 
 **Rejected.** Exempting every version with no number, or every delete. The source may have lost the first numbered version of an id.
 
-**Not tried.** Marking a made-up number in the copy's write id. That changes what is stored.
+**Fix.** A copy's write id says if its number is made up, by inverting the bits of its source (`Version.hasMadeUpNumber`). The source cannot have lost such a number. A new prefix would have doubled the chance that a random write id of an early release passes for a copy's. Copies from before the upgrade have no mark, and are refused as before.
 
-**Tests.** `StoredAgainTest.aDeleteBetweenTwoReindexesThatMakeUpNumbersIsCarried`, a `@KnownBug`. The two after it have what a fix must still refuse.
+**Tests.** `StoredAgainTest.aDeleteBetweenTwoReindexesThatMakeUpNumbersIsCarried`. The two after it have what must still be refused.
+
+**Cost.** None.

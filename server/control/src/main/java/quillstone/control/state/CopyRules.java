@@ -132,6 +132,9 @@ final class CopyRules {
                 begin.plain()
                     && (known == null || known.plain())
                     && ledger.featureVersion() >= FeatureVersion.PLAIN_COPIES;
+            running.serial =
+                (known == null || (known.serial() && known.unfinished().isEmpty()))
+                    && ledger.featureVersion() >= FeatureVersion.PLAIN_COPIES;
             running.stage = Stage.COPYING;
             running.begun = view;
             running.revision = view;

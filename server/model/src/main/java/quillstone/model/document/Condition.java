@@ -1,5 +1,6 @@
 package quillstone.model.document;
 
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /** What a put or a delete demands of the version that it replaces. */
@@ -31,9 +32,15 @@ public sealed interface Condition {
    * No other write has followed this one. It is for a copy from the collection with this id, which
    * its {@linkplain WriteIds write id} will show. With an external version it outranks a write that
    * overlaps it.
+   *
+   * @param madeUp see {@link Version#hasMadeUpNumber}
    */
   @Tag(5)
-  record Copies(long follows, int source) implements Condition {}
+  record Copies(long follows, int source, @Added(1) boolean madeUp) implements Condition {
+    public Copies(long follows, int source) {
+      this(follows, source, false);
+    }
+  }
 
   /**
    * No other write has followed this one. It is for a request that changes nothing, and yet must

@@ -156,6 +156,14 @@ public record Version(
     return WriteIds.isCopyFrom(collection, writeId());
   }
 
+  /**
+   * Whether it is a copy from that collection, whose external version is known to be only the
+   * {@link #number} of an original that had none.
+   */
+  public boolean hasMadeUpNumber(int collection) {
+    return WriteIds.isMadeUpFrom(collection, writeId());
+  }
+
   /** Whether it is a copy that no client has chosen by a noop. False is no proof of a noop. */
   public boolean isMereCopy() {
     return isCopied() && (flippedBits() & 1) != 0;

@@ -3,7 +3,7 @@ package quillstone.model.document;
 /**
  * Makes and reads {@link Version#writeId}s, which tell a copier where a write came from at no cost
  * in any format. That of a copy between collections has a prefix of 12 bits, the low 18 of its
- * source's id, and 34 random ones. That of a client's write has a prefix of 5, one bit if it named
+ * source's id, inverted if its {@linkplain Version#hasMadeUpNumber number is made up}, and 34 random ones. That of a client's write has a prefix of 5, one bit if it named
  * no version or {@linkplain Version#carriesReceipt carries a receipt}, the low 10 of the
  * collection's revision as the write began, and 48 random ones.
  */
@@ -25,7 +25,11 @@ public final class WriteIds {
   }
 
   public static long ofCopy(int source, long random) {
-    return markOf(source) << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS);
+    return ofCopy(source, false, random);
+  }
+
+  public static long ofCopy(int source, boolean madeUp, long random) {
+    return markOf(madeUp ? ~source : source) << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS);
   }
 
   /** The unique number of the write's own ballots. A copy's differs from its write id. */
@@ -42,7 +46,11 @@ public final class WriteIds {
   }
 
   static boolean isCopyFrom(int source, long writeId) {
-    return writeId >>> RANDOM_BITS == markOf(source);
+    return writeId >>> RANDOM_BITS == markOf(source) || isMadeUpFrom(source, writeId);
+  }
+
+  static boolean isMadeUpFrom(int source, long writeId) {
+    return writeId >>> RANDOM_BITS == markOf(~source);
   }
 
   /** The latest revision under which a write may have begun that was stored in this view. */

@@ -29,6 +29,7 @@ import quillstone.model.wire.Tag;
  *     compared yet
  * @param plain whether it began with a reindex, and none has given a copy an external version that
  *     the source lacks. An earlier release kept no record, and so left this false
+ * @param serial whether it began with a reindex, and each later one only once all had ended well
  */
 public record Copy(
     int source,
@@ -47,7 +48,8 @@ public record Copy(
     @Added(1) boolean trims,
     @Added(2) long inherited,
     @Added(3) boolean preloaded,
-    @Added(4) boolean plain) {
+    @Added(4) boolean plain,
+    @Added(5) boolean serial) {
   /** How far the copy is. */
   public enum Stage {
     /** A reindex is unfinished, so the target may lack anything. */
@@ -113,6 +115,7 @@ public record Copy(
         List.of(),
         false,
         0,
+        false,
         false,
         false);
   }
@@ -185,7 +188,8 @@ public record Copy(
         draft.trims,
         draft.inherited,
         draft.preloaded,
-        draft.plain);
+        draft.plain,
+        draft.serial);
   }
 
   /** A copy's components, while they are being changed. */
@@ -205,6 +209,7 @@ public record Copy(
     public long inherited;
     public boolean preloaded;
     public boolean plain;
+    public boolean serial;
 
     private Draft(Copy original) {
       whole = original.whole;
@@ -222,6 +227,7 @@ public record Copy(
       inherited = original.inherited;
       preloaded = original.preloaded;
       plain = original.plain;
+      serial = original.serial;
     }
 
     /** Takes back whatever a catch-up has shown, or is about to. */

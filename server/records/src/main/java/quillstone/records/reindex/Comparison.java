@@ -40,8 +40,11 @@ record Comparison(Copy edge, Change original, Change held) {
   }
 
   static Write replacing(int source, Change original, long external, Change held) {
-    return Write.copying(original, external > held.version().external() ? external : 0)
-        .onCondition(new Condition.Copies(held.version().writeId(), source));
+    boolean raises = external > held.version().external();
+    boolean madeUp =
+        original.version().external() == 0 && (raises || held.version().hasMadeUpNumber(source));
+    return Write.copying(original, raises ? external : 0)
+        .onCondition(new Condition.Copies(held.version().writeId(), source, madeUp));
   }
 
   /**
@@ -87,6 +90,8 @@ record Comparison(Copy edge, Change original, Change held) {
       need = prevails ? Need.NOTHING : unlessStoredSince(edge.swapped());
     } else if (!mayBeStale && original.version().isCopiedFrom(edge.target())) {
       need = prevails ? Need.NOTHING : forReturned();
+    } else if (!late && isLatestReindexes()) {
+      need = Need.NOTHING;
     } else {
       need = late || isRecent() ? forRecent(inService, leader) : forEarly(inService);
     }
@@ -116,12 +121,19 @@ record Comparison(Copy edge, Change original, Change held) {
                 Math.max(back.swapped(), back.lacksOnlyRecent() ? back.since() : 0)));
   }
 
+  /** Whether the source had the target's version before a client wrote the original over it. */
+  boolean isWrittenOver(@Nullable Copy back) {
+    return hasBeenInSource(back) && isRecent() && !original.version().isCopied();
+  }
+
   /** No write can lower the target's number, so a copy would get one that it was never given. */
   boolean wouldLendNumber() {
     return (outranks(held, original) && held.version().isNumbered())
         || hasHigherNumberOfItsOwn()
         || (hasLostNumber()
-            && (original.version().external() != 0 || viewOf(original) < edge.begun()));
+            && (original.version().external() != 0
+                || (viewOf(original) < edge.begun()
+                    && !held.version().hasMadeUpNumber(edge.source()))));
   }
 
   /** One that a client's write has inherited from a reindex does not count against another's. */
@@ -268,6 +280,21 @@ record Comparison(Copy edge, Change original, Change held) {
     }
     boolean leftOut = !edge.whole() && (held.action() != Action.PUT || isSources());
     return leftOut ? Need.NOTHING : unlessSame(Need.COPY);
+  }
+
+  /**
+   * Whether the target has what a partial reindex made of this very original. No other reindex can
+   * have stored it so late, and that one read the source after the original was stored.
+   */
+  private boolean isLatestReindexes() {
+    return !edge.whole()
+        && edge.serial()
+        && original.action() == Action.PUT
+        && held.action() == Action.PUT
+        && isSources()
+        && held.version().isMereCopy()
+        && held.version().begunBy() >= edge.begun()
+        && viewOf(original) < edge.begun();
   }
 
   /** Whether the original has been stored since the copy began. */

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.schema.Alias;
 import quillstone.records.reindex.ReindexRule.Mode;
-import quillstone.testkit.KnownBug;
 
 /** Copies into an index that has known an id: no number is forgotten, or lent to another text. */
 class ExternalVersionsTest {
@@ -97,7 +96,6 @@ class ExternalVersionsTest {
   }
 
   @Test
-  @KnownBug("an-external-reindex-back-meets-an-old-delete-and-the-swap-back-is-refused")
   void oneThatOnlyMeetsADeleteFromBeforeTheSwapHas() {
     cluster.feed(a, "x", "first", 5);
     cluster.feed(a, "x", null, 6);

@@ -389,7 +389,7 @@ final class ModelCluster {
           Math.max(write.externalVersion(), read(index, write.id()).version().external());
       long writeId =
           write.condition() instanceof Condition.Copies copies
-              ? WriteIds.ofCopy(copies.source(), random.nextLong())
+              ? WriteIds.ofCopy(copies.source(), copies.madeUp(), random.nextLong())
               : WriteIds.ofClient(viewOf(index), write.isUnversioned(), random.nextLong());
       var version = new Version(false, external, new Stamp(viewOf(index), 1, writeId));
       if (version.isCopied()) {

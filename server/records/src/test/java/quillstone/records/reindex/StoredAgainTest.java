@@ -12,7 +12,6 @@ import quillstone.control.state.CollectionCommand.AdvanceCopy;
 import quillstone.control.state.CollectionCommand.AdvanceCopy.Step;
 import quillstone.model.schema.Alias;
 import quillstone.records.reindex.ReindexRule.Mode;
-import quillstone.testkit.KnownBug;
 
 /** Swaps over versions whose stamp or number misleads: a noop's, and that of a lost write. */
 class StoredAgainTest {
@@ -37,7 +36,6 @@ class StoredAgainTest {
   }
 
   @Test
-  @KnownBug("a-trimmed-copy-that-was-reindexed-again-cannot-be-swapped-in")
   void aTrimmedCopyIsSwappedInOnceItIsReindexedAgain() {
     cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
     cluster.write(a, "x", "kept and left out");
@@ -45,6 +43,26 @@ class StoredAgainTest {
     cluster.plant(b, "x", "kept", cluster.read(b, "x").version());
     assertThatCode(() -> cluster.catchUp(cluster.edge(a, b), Step.CHECK))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void butNotIfAnEarlierReindexMayHaveStoredItsCopyLate() {
+    var _ = cluster.begin(List.of(a), b, ModelCluster.TRIMMING);
+    cluster.write(a, "x", "redacted");
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    cluster.plant(b, "x", "sealed", cluster.read(b, "x").version());
+    assertRefused(a, b, Step.CHECK);
+  }
+
+  @Test
+  void orIfOnlyAReadHasStoredTheFirstCopyAgain() {
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    var first = cluster.read(b, "x");
+    cluster.write(a, "x", "redacted");
+    cluster.finish(cluster.begin(List.of(a), b, ModelCluster.TRIMMING), Mode.INTERNAL, false);
+    cluster.revert(b, first);
+    cluster.rewrite(b, "x");
+    assertRefused(a, b, Step.CHECK);
   }
 
   @Test
@@ -123,7 +141,6 @@ class StoredAgainTest {
   }
 
   @Test
-  @KnownBug("a-swap-after-two-external-reindexes-and-a-delete-is-refused")
   void aDeleteBetweenTwoReindexesThatMakeUpNumbersIsCarried() {
     reindexWithNumbers();
     cluster.write(a, "x", null);

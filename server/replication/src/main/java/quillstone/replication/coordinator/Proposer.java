@@ -1,5 +1,6 @@
 package quillstone.replication.coordinator;
 
+import quillstone.model.cluster.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -100,7 +101,7 @@ final class Proposer {
       long random = quorums.loop.random().nextLong();
       this.writeId =
           write != null && write.condition() instanceof Condition.Copies copies
-              ? WriteIds.ofCopy(copies.source(), random)
+              ? WriteIds.ofCopy(copies.source(), copies.madeUp() && quorums.hasFeature(FeatureVersion.PLAIN_COPIES), random)
               : operation.clientsWriteId(random);
       this.contest = write == null ? 0 : write.externalVersion();
       this.base = Head.absent(operation.key());
