@@ -21,7 +21,7 @@
 
 **Clocks.** By times alone, a repeat from a slow clock would keep its own receipt. So a client's own receipt first gives way to one that is not bound to it in turn. That must not hold for a copy, which would change again once its original was deleted. One bit of the write id, which takedowns did not use, tells them apart.
 
-**A deleted member** may alone have an acknowledged receipt, as when an index is created again. It then stays in the tree until it is dropped, takedowns are written to it too, and the settlement applies the rule before it goes. A read would not do, since a stranded takedown could surface there afterwards.
+**A deleted member** may alone have an acknowledged receipt, as when it is deleted just after a join. It then stays in the tree until it is dropped, takedowns are written to it too, and the settlement applies the rule before it goes. A read would not do, since a stranded takedown could surface there afterwards.
 
 | option | why not |
 | --- | --- |

@@ -13,7 +13,7 @@
 **Of the same kind,** found by the developer, a model, by reading:
 
 - A takedown that was held up while its rival's index was deleted was answered with a receipt that had been replaced. It now asks all members again once one has gone.
-- A repeat in an index that had just been deleted and created again took the place of the first receipt. A deleted member now takes part until its takedowns have been copied.
+- A repeat took the place of the first receipt if the index that had that was joined, and deleted before it had been copied. A deleted member now takes part until its takedowns have been copied.
 - The note `erased` could be written over a receipt that was about to give way. Rivals are now settled first.
 
 **Cost.** One pass over the catalog for each command that changes it, and a few bytes for each index that shares a lineage. A takedown that is under way as a member is deleted takes one more round. If a deleted member's takedowns have yet to be copied, a takedown needs a majority there too.
