@@ -198,15 +198,28 @@ class AliasMoveTakedownsTest {
   @MethodSource("delays")
   void aMoveToTwoLineagesAndATakedownNeverBothSucceed(int millis) {
     createBoth();
+    race(new Alias.Remove(entry("old").id(), "current"), "current", millis);
+  }
+
+  @ParameterizedTest
+  @MethodSource("delays")
+  void norIfTheNameWasTheIndexsOwn(int millis) {
+    createBoth();
+    var unnamed = new Alias.Remove(entry("old").id(), "current");
+    script.world.await(service(Y).changeAliases(List.of(unnamed), false, TERMS));
+    race(new Alias.RemoveIndex(entry("old").id()), "old", millis);
+  }
+
+  private void race(Alias.Action leaving, String name, int millis) {
     var spec = new CollectionSpec("other", 1, Mapping.DEFAULT);
     script.world.await(service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
     script.world.runFor(SECONDS);
     Documents old = service(X).documentsOf(entry("old"), CollectionService.Entrance.CLIENT);
     List<Alias.Action> actions =
         List.of(
-            new Alias.Remove(entry("old").id(), "current"),
-            new Alias.Add(entry("new").id(), "current", "", null),
-            new Alias.Add(entry("other").id(), "current", "", null));
+            leaving,
+            new Alias.Add(entry("new").id(), name, "", null),
+            new Alias.Add(entry("other").id(), name, "", null));
     Fabric.Rule late =
         script.fabric.hold(sent -> MessageKind.payload(sent).toString().contains("Rename"));
     CompletableFuture<Boolean> move = service(Y).changeAliases(actions, false, TERMS);

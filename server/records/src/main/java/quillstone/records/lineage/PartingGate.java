@@ -1,5 +1,6 @@
 package quillstone.records.lineage;
 
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -16,7 +17,7 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.PendingJoin;
 
 /**
- * Acknowledges no takedown that a move of an alias leaves behind. Thread-safe.
+ * Acknowledges no takedown that a name leaves behind, be that an alias or the collection's own. It cannot tell by which the takedown came, so it heeds them all. Thread-safe.
  *
  * <p>An alias may leave a lineage with no join only while that has no takedown. The move first
  * records a {@linkplain PendingJoin#isParting parting}, which begins a view, and then looks. A
@@ -33,14 +34,13 @@ public record PartingGate(
     implements ForwardingDocuments {
   private static final Outcome LEFT_BEHIND =
       new Outcome.Unknown(
-          "an alias of the index may have moved to another lineage meanwhile: send the takedown again");
+          "a name of the index may have moved to another lineage meanwhile: send the takedown again");
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
     CollectionCatalog before = service.catalog();
     CompletableFuture<List<Outcome>> call = documents.write(writes, terms);
-    if (collection.aliases().isEmpty()
-        || writes.stream().noneMatch(write -> write.action() == Action.TAKEDOWN)) {
+    if (!hasTakedown(writes)) {
       return call;
     }
     return call.thenCompose(
@@ -48,9 +48,18 @@ public record PartingGate(
             endPartings(terms)
                 .thenApply(
                     ended ->
-                        ended && !hasLostAlias(before, service.catalog())
+                        ended && !hasLostName(before, service.catalog())
                             ? outcomes
                             : outcomes.stream().map(PartingGate::withheld).toList()));
+  }
+
+  private static boolean hasTakedown(List<Write> writes) {
+    for (Write write : writes) {
+      if (write.action() == Action.TAKEDOWN) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private CompletableFuture<Boolean> endPartings(WriteTerms terms) {
@@ -64,16 +73,19 @@ public record PartingGate(
   }
 
   /** Whether one has left the collection's lineage, or no longer stands for that alone. */
-  private boolean hasLostAlias(CollectionCatalog before, CollectionCatalog catalog) {
+  private boolean hasLostName(CollectionCatalog before, CollectionCatalog catalog) {
     if (catalog.isCurrent(collection)) {
       return false;
     }
     CollectionEntry now = catalog.ownerOf(collection.id());
     int lineage = (now == null ? collection : now).lineage();
-    for (String alias : collection.aliases().keySet()) {
-      List<CollectionEntry> holders = catalog.withAlias(alias);
+    var names = new ArrayList<>(collection.aliases().keySet());
+    names.add(collection.name());
+    for (String name : names) {
+      // An index that takes up a deleted one's name is of its lineage, so only aliases count.
+      List<CollectionEntry> holders = catalog.withAlias(name);
       boolean spanned =
-          before.withAlias(alias).stream().anyMatch(it -> it.lineage() != collection.lineage());
+          before.withAlias(name).stream().anyMatch(it -> it.lineage() != collection.lineage());
       if (holders.stream().anyMatch(it -> it.lineage() != lineage)
           && (!spanned || holders.stream().noneMatch(it -> it.lineage() == lineage))) {
         return true;
