@@ -8,6 +8,8 @@
 
 **Fix.** It heeds every name by which the takedown may have come. It ends a move that is under way, and withholds its 200 if one of them has left the lineage, or [has come to span several](a-takedown-during-a-rollover-is-confirmed-while-the-alias-shows-the-document.md).
 
-**Test.** `AliasMoveTakedownsTest.norIfTheNameWasTheIndexsOwn`.
+**Also,** as the tester saw by reading, a 410 or a read can be the first to show a takedown that got 500. They now pass the same gate.
 
-**Cost.** A takedown in an index with no alias now makes the same two checks of the catalog, in memory.
+**Tests.** `AliasMoveTakedownsTest.norIfTheNameWasTheIndexsOwn`, and the one after it.
+
+**Cost.** Each call by id compares two references when it ends, to see that the catalog is the same.

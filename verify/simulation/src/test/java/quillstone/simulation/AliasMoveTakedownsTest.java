@@ -210,6 +210,22 @@ class AliasMoveTakedownsTest {
     race(new Alias.RemoveIndex(entry("old").id()), "old", millis);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTakedownThatAnAnswerShowsDuringSuchAMoveEndsIt(boolean byRead) {
+    createBoth();
+    var parting = new CollectionCommand.BeginJoin(1, List.of(List.of(entry("old").id())));
+    script.world.await(service(X).give(parting, Requester.INSIDE));
+    assertThat(write("old", script.takedown())).isInstanceOf(Outcome.Written.class);
+    assertThat(service(X).catalog().joins()).hasSize(1);
+    Documents old = service(X).documentsOf(entry("old"), CollectionService.Entrance.CLIENT);
+
+    script.world.await(
+        byRead ? old.get(List.of(ID), SECONDS) : old.write(List.of(script.put()), SECONDS));
+
+    assertThat(service(X).catalog().joins()).isEmpty();
+  }
+
   private void race(Alias.Action leaving, String name, int millis) {
     var spec = new CollectionSpec("other", 1, Mapping.DEFAULT);
     script.world.await(service(Y).create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));

@@ -94,7 +94,7 @@ public record LineageDocuments(
         });
   }
 
-  private static boolean showsTakedown(Outcome outcome) {
+  static boolean showsTakedown(Outcome outcome) {
     return outcome instanceof Outcome.Refused refused
         ? refused.reason() == Outcome.Reason.TAKEN_DOWN
         : takedownIn(outcome) != null;

@@ -1,12 +1,13 @@
 package quillstone.records.lineage;
 
+import quillstone.model.document.Outcome.Reason;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
@@ -17,7 +18,7 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.PendingJoin;
 
 /**
- * Acknowledges no takedown that a name leaves behind, be that an alias or the collection's own. It cannot tell by which the takedown came, so it heeds them all. Thread-safe.
+ * Vouches for no takedown, by an acknowledgement, a 410 or a read, that a name leaves behind, be that an alias or the collection's own. It cannot tell by which the takedown came, so it heeds them all. Thread-safe.
  *
  * <p>An alias may leave a lineage with no join only while that has no takedown. The move first
  * records a {@linkplain PendingJoin#isParting parting}, which begins a view, and then looks. A
@@ -32,44 +33,54 @@ import quillstone.model.schema.PendingJoin;
 public record PartingGate(
     Documents documents, CollectionEntry collection, CollectionService service)
     implements ForwardingDocuments {
-  private static final Outcome LEFT_BEHIND =
-      new Outcome.Unknown(
-          "a name of the index may have moved to another lineage meanwhile: send the takedown again");
+  private static final String LEFT_BEHIND =
+      "a name of the index may have moved to another lineage meanwhile: send the request again";
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    return guarding(() -> documents.write(writes, terms), terms.timeoutNanos());
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+    return guarding(() -> documents.get(ids, timeoutNanos), timeoutNanos);
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return guarding(() -> documents.getWithoutSources(ids, timeoutNanos), timeoutNanos);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only a shortcut.
+  private CompletableFuture<List<Outcome>> guarding(
+      Supplier<CompletableFuture<List<Outcome>>> start, long timeoutNanos) {
     CollectionCatalog before = service.catalog();
-    CompletableFuture<List<Outcome>> call = documents.write(writes, terms);
-    if (!hasTakedown(writes)) {
-      return call;
-    }
+    CompletableFuture<List<Outcome>> call = start.get();
     return call.thenCompose(
         outcomes ->
-            endPartings(terms)
-                .thenApply(
-                    ended ->
-                        ended && !hasLostName(before, service.catalog())
-                            ? outcomes
-                            : outcomes.stream().map(PartingGate::withheld).toList()));
+            (before.joins().isEmpty() && service.catalog() == before)
+                    || outcomes.stream().noneMatch(LineageDocuments::showsTakedown)
+                ? call
+                : endPartings(timeoutNanos).thenApply(ended -> review(outcomes, before, ended)));
   }
 
-  private static boolean hasTakedown(List<Write> writes) {
-    for (Write write : writes) {
-      if (write.action() == Action.TAKEDOWN) {
-        return true;
-      }
+  private List<Outcome> review(List<Outcome> outcomes, CollectionCatalog before, boolean ended) {
+    if (ended && !hasLostName(before, service.catalog())) {
+      return outcomes;
     }
-    return false;
+    Outcome refusal =
+        new Outcome.Refused(ended ? Reason.INDEX_CHANGED : Reason.NO_MAJORITY, LEFT_BEHIND);
+    return outcomes.stream().map(each -> withheld(each, refusal)).toList();
   }
 
-  private CompletableFuture<Boolean> endPartings(WriteTerms terms) {
+  private CompletableFuture<Boolean> endPartings(long timeoutNanos) {
     CompletableFuture<Boolean> all = completedFuture(true);
     for (PendingJoin join : service.catalog().joins()) {
       if (join.isParting() && join.ids().contains(collection.id())) {
         all = all.thenCombine(service.joins().end(join.token()), Boolean::logicalAnd);
       }
     }
-    return all.completeOnTimeout(false, terms.timeoutNanos(), TimeUnit.NANOSECONDS);
+    return all.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Whether one has left the collection's lineage, or no longer stands for that alone. */
@@ -94,9 +105,10 @@ public record PartingGate(
     return false;
   }
 
-  private static Outcome withheld(Outcome outcome) {
-    return outcome instanceof Outcome.Written done && done.head().version().takenDown()
-        ? LEFT_BEHIND
-        : outcome;
+  private static Outcome withheld(Outcome outcome, Outcome refusal) {
+    if (!LineageDocuments.showsTakedown(outcome)) {
+      return outcome;
+    }
+    return outcome instanceof Outcome.Written ? new Outcome.Unknown(LEFT_BEHIND) : refusal;
   }
 }
