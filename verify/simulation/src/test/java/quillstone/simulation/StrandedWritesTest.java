@@ -1,6 +1,5 @@
 package quillstone.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.ID;
 import static quillstone.simulation.Script.X;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Levelling;

@@ -96,7 +96,8 @@ class AbsentReplicaTest {
     copy(calls, alias, source, dest, "");
   }
 
-  private static void copy(JsonCalls calls, String alias, String source, String dest, String options) {
+  private static void copy(
+      JsonCalls calls, String alias, String source, String dest, String options) {
     calls.ok("PUT /%s-1".formatted(alias), "{'aliases':{'%s':{}}}".formatted(alias));
     calls.ok("PUT /%s-2".formatted(alias), "");
     calls.ok("PUT /%s/_doc/1".formatted(alias), "{}");

@@ -150,7 +150,8 @@ final class CatalogCheck {
       return false;
     }
     Map<Integer, Long> now = catalog.revisionsOf(ids);
-    return now.size() < 2 || (now.keySet().equals(seen.keySet()) && SeenLineages.stand(seen, catalog));
+    return now.size() < 2
+        || (now.keySet().equals(seen.keySet()) && SeenLineages.stand(seen, catalog));
   }
 
   private @Nullable String objectionTo(Rename rename) {

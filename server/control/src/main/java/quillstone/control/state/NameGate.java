@@ -258,7 +258,11 @@ public final class NameGate {
     for (int to : have) {
       List<Integer> kin =
           families.getOrDefault(copies.relative(to).family(), List.of()).stream()
-              .filter(home -> !(writesStay && oldHomes.contains(to) && onlyShareACopy(home, to)))
+              .filter(
+                  home ->
+                      !((writesStay || wasOnlyRead(home, name))
+                          && oldHomes.contains(to)
+                          && onlyShareACopy(home, to)))
               .toList();
       boolean promoted = write.contains(to) && !wrote.contains(to);
       if (promoted) {
@@ -318,6 +322,11 @@ public final class NameGate {
     return !copies.areKin(home, other)
         && !copies.trails(other, home)
         && (copies.trails(home, other) || home < other || writers.contains(other));
+  }
+
+  private boolean wasOnlyRead(int home, String name) {
+    Alias alias = catalog.isListed(home) ? entry(home).aliases().get(name) : null;
+    return alias != null && alias.onlyRead();
   }
 
   /** Whether both are originals, so that neither has a document of the other. */

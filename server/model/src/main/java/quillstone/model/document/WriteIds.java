@@ -3,9 +3,10 @@ package quillstone.model.document;
 /**
  * Makes and reads {@link Version#writeId}s, which tell a copier where a write came from at no cost
  * in any format. That of a copy between collections has a prefix of 12 bits, the low 18 of its
- * source's id, inverted if its {@linkplain Version#hasMadeUpNumber number is made up}, and 34 random ones. That of a client's write has a prefix of 5, one bit if it named
- * no version or {@linkplain Version#carriesReceipt carries a receipt}, the low 10 of the
- * collection's revision as the write began, and 48 random ones.
+ * source's id, inverted if its {@linkplain Version#hasMadeUpNumber number is made up}, and 34
+ * random ones. That of a client's write has a prefix of 5, one bit if it named no version or
+ * {@linkplain Version#carriesReceipt carries a receipt}, the low 10 of the collection's revision as
+ * the write began, and 48 random ones.
  */
 public final class WriteIds {
   private static final int RANDOM_BITS = 34;

@@ -140,7 +140,9 @@ public record CollectionEntry(
             origin,
             shut,
             routed,
-            since, of, steady);
+            since,
+            of,
+            steady);
   }
 
   public CollectionEntry in(Phase next) {
@@ -155,7 +157,8 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo, steady);
+        joinedTo,
+        steady);
   }
 
   public CollectionEntry with(Mapping mapping) {
@@ -174,7 +177,8 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo, steady);
+        joinedTo,
+        steady);
   }
 
   public CollectionEntry withShut(boolean now) {
@@ -189,7 +193,8 @@ public record CollectionEntry(
         now,
         routed,
         joined,
-        joinedTo, steady);
+        joinedTo,
+        steady);
   }
 
   public CollectionEntry asRouted() {
@@ -204,7 +209,8 @@ public record CollectionEntry(
         shut,
         true,
         joined,
-        joinedTo, steady);
+        joinedTo,
+        steady);
   }
 
   public CollectionEntry at(int newLineage, long newRevision) {
@@ -213,7 +219,18 @@ public record CollectionEntry(
 
   private CollectionEntry at(int newLineage, long newRevision, long newSteady) {
     return new CollectionEntry(
-        spec, phase, newLineage, newRevision, createdMillis, aliases, origin, shut, routed, joined, joinedTo, newSteady);
+        spec,
+        phase,
+        newLineage,
+        newRevision,
+        createdMillis,
+        aliases,
+        origin,
+        shut,
+        routed,
+        joined,
+        joinedTo,
+        newSteady);
   }
 
   /** The revision since which it has at most gained fields or a routing, or been shut or opened. */
@@ -238,7 +255,8 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo, steady);
+        joinedTo,
+        steady);
   }
 
   public CollectionEntry with(CopyOrigin other) {
@@ -253,6 +271,7 @@ public record CollectionEntry(
         shut,
         routed,
         joined,
-        joinedTo, steady);
+        joinedTo,
+        steady);
   }
 }

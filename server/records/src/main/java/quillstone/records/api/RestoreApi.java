@@ -1,6 +1,5 @@
 package quillstone.records.api;
 
-import quillstone.api.index.EveryReplica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +12,7 @@ import quillstone.api.document.Receipt;
 import quillstone.api.document.Timeouts;
 import quillstone.api.document.WriteResult;
 import quillstone.api.index.ControlFailures;
+import quillstone.api.index.EveryReplica;
 import quillstone.api.index.Index;
 import quillstone.api.index.IndexJson;
 import quillstone.api.index.IndexNames;
@@ -285,7 +285,11 @@ public final class RestoreApi {
     Key after = paging.after(request);
     CompletableFuture<Page> read =
         progressOf(index).known().restore() == null
-            ? hearIfOfFirstRelease(index, after).thenCompose(_ -> paging.read(Selection.EVERYTHING, after, paging.shardCount(), KnownVersions.NONE))
+            ? hearIfOfFirstRelease(index, after)
+                .thenCompose(
+                    _ ->
+                        paging.read(
+                            Selection.EVERYTHING, after, paging.shardCount(), KnownVersions.NONE))
             : CompletableFuture.completedFuture(new Page(List.of(), null));
     return read.thenApply(UnboundWrites::describe);
   }

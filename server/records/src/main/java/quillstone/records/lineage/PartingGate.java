@@ -1,16 +1,16 @@
 package quillstone.records.lineage;
 
-import quillstone.model.document.Outcome.Reason;
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import quillstone.model.document.Documents;
 import quillstone.model.document.ForwardingDocuments;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionCatalog;
@@ -18,7 +18,9 @@ import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.PendingJoin;
 
 /**
- * Vouches for no takedown, by an acknowledgement, a 410 or a read, that a name leaves behind, be that an alias or the collection's own. It cannot tell by which the takedown came, so it heeds them all. Thread-safe.
+ * Vouches for no takedown, by an acknowledgement, a 410 or a read, that a name leaves behind, be
+ * that an alias or the collection's own. It cannot tell by which the takedown came, so it heeds
+ * them all. Thread-safe.
  *
  * <p>An alias may leave a lineage with no join only while that has no takedown. The move first
  * records a {@linkplain PendingJoin#isParting parting}, which begins a view, and then looks. A

@@ -88,7 +88,10 @@ record ReindexRule(Mode mode, @Nullable SourceFilter kept) {
     if (conflict != null && !held.version().takenDown()) {
       // The target may only have been emptied, or have another's document, and no catch-up would
       // find that it lacks this.
-      if ((need != Comparison.Need.NOTHING && both.isOwn() && held.action() == Action.DELETE && !both.isWrittenOver(back))
+      if ((need != Comparison.Need.NOTHING
+              && both.isOwn()
+              && held.action() == Action.DELETE
+              && !both.isWrittenOver(back))
           || both.wouldDisplace(back)) {
         undecided.run();
       }

@@ -771,6 +771,17 @@ class CopyHistoryTest {
   }
 
   @Test
+  void soIsOneOfAnAliasThatWasOnlyEverSearched() {
+    int one = cluster.create("one");
+    int other = cluster.create("other");
+    cluster.change(new Alias.Add(one, "all", "", null), new Alias.Add(other, "all", "", null));
+    cluster.give(new CollectionCommand.Join(List.of(one, other, c)));
+    cluster.reindex(one, c);
+    cluster.reindex(other, c);
+    assertThatCode(() -> cluster.delete(one)).doesNotThrowAnyException();
+  }
+
+  @Test
   void aCopyThatIsSwappedInBesideAGuestCanBecomeTheWriteIndex() {
     cluster.reindex(a, b);
     swap(a, b);

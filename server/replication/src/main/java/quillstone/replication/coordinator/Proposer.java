@@ -1,6 +1,5 @@
 package quillstone.replication.coordinator;
 
-import quillstone.model.cluster.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.document.Change;
 import quillstone.model.document.Condition;
 import quillstone.model.document.Head;
@@ -101,7 +101,10 @@ final class Proposer {
       long random = quorums.loop.random().nextLong();
       this.writeId =
           write != null && write.condition() instanceof Condition.Copies copies
-              ? WriteIds.ofCopy(copies.source(), copies.madeUp() && quorums.hasFeature(FeatureVersion.PLAIN_COPIES), random)
+              ? WriteIds.ofCopy(
+                  copies.source(),
+                  copies.madeUp() && quorums.hasFeature(FeatureVersion.PLAIN_COPIES),
+                  random)
               : operation.clientsWriteId(random);
       this.contest = write == null ? 0 : write.externalVersion();
       this.base = Head.absent(operation.key());
