@@ -85,6 +85,25 @@ class SlowParsingTest {
   }
 
   @Test
+  void aLongRequestIsPreparedNoFurtherOnceItsTimeHasPassed() throws IOException {
+    try (Served served = serve(Served.COLLECTION.mapping())) {
+      var started = new AtomicInteger();
+      onStart =
+          () -> {
+            started.incrementAndGet();
+            served.clock.advance(Duration.ofMillis(100));
+          };
+      String lines = ("{}\n{}" + " ".repeat(100) + "\n").repeat(200);
+
+      var reply = served.client.call("POST /month-0/_msearch?timeout=1s", lines);
+      Served.awaitUntil(() -> served.running() == 0);
+
+      assertThat(reply.status()).isEqualTo(429);
+      assertThat(started.get()).isLessThan(20);
+    }
+  }
+
+  @Test
   void aSearchGoesToTheWorkersUntilItsLongAnalyzerIsBuilt() throws IOException {
     String definition = "{\"type\":\"standard\",\"stopwords\":[\"" + "w".repeat(5_000) + "\"]}";
     var field =

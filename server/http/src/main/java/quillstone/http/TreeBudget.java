@@ -16,8 +16,6 @@ final class TreeBudget {
   /** With bulks at a sixteenth of the heap, this keeps trees under a quarter of it. */
   private static final int DIVISOR = 8;
 
-  private static final long HEAP_PER_BYTE = 30;
-
   private final Allowance heap = Allowance.of(HeapShare.TREES);
   private final int capacity;
   private final Semaphore room;
@@ -38,7 +36,7 @@ final class TreeBudget {
     int bytes = Math.min(bodyBytes, capacity);
     room.acquireUninterruptibly(bytes);
     try {
-      return withHeap(route.lane(), HEAP_PER_BYTE * bodyBytes, handler);
+      return withHeap(route.lane(), Limits.TREE_BYTES_PER_BYTE * bodyBytes, handler);
     } finally {
       room.release(bytes);
     }

@@ -8,9 +8,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
+import quillstone.http.Limits;
 import quillstone.http.Request;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.search.Margin;
 
@@ -29,13 +33,19 @@ final class ParsingTurns {
   /** But it waits only this long for a worker, or its refusal would be late. */
   private static final long LEAST_AT_WORKER_NANOS = MILLISECONDS.toNanos(5);
 
-  /** A socket's thread begins no further search of a request that has held it for this long. */
-  private static final long SOCKET_TURN_NANOS = MILLISECONDS.toNanos(2);
+  /** A thread begins no further search of a request that has held it for this long. */
+  private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
+
+  /** For the trees of long bodies whose searches wait for turns. A process has one. */
+  private static final Allowance TREES = Allowance.of(HeapShare.TREES);
 
   private final Request request;
   private final long beganNanos;
   private int searches;
-  private Duration longest = Duration.ZERO;
+  private int deferred;
+  private long treeBytes;
+  private volatile @Nullable Thread inTurn;
+  private volatile Duration longest = Duration.ZERO;
   private volatile boolean isUnfinished;
   private CompletableFuture<?> lastTurn = CompletableFuture.completedFuture(null);
 
@@ -48,14 +58,44 @@ final class ParsingTurns {
     return request;
   }
 
-  /** Notes the request's next search, and tells whether this thread may begin it. */
+  /**
+   * Notes the request's next search, and tells whether this thread may begin it. If not, the caller
+   * must {@link #defer} it.
+   */
   boolean tryBegin(Duration timeout) {
-    if (!request.isOnLoop()) {
+    if (Thread.currentThread().equals(inTurn)) {
       return true;
     }
     searches++;
     longest = timeout.compareTo(longest) > 0 ? timeout : longest;
-    return !hasHadItsTurn();
+    if (!hasHadItsTurn()) {
+      return true;
+    }
+    if (request.isOnLoop() || tryHoldTree()) {
+      return false;
+    }
+    // With no room to wait in, it keeps its worker, but only for its time.
+    if (!hasTime(timeout)) {
+      noteUnbegun(timeout);
+      throw tooLate();
+    }
+    return true;
+  }
+
+  private synchronized boolean tryHoldTree() {
+    long bytes = Limits.TREE_BYTES_PER_BYTE * request.body().length;
+    if (treeBytes == 0 && TREES.tryTake(bytes, 0)) {
+      treeBytes = bytes;
+    }
+    return treeBytes > 0;
+  }
+
+  private synchronized void endTurn() {
+    inTurn = null;
+    if (--deferred == 0) {
+      TREES.release(treeBytes);
+      treeBytes = 0;
+    }
   }
 
   /** Throws the 429 that a large body gets too, if it is not parsed within its longest timeout. */
@@ -76,7 +116,7 @@ final class ParsingTurns {
   }
 
   private boolean hasHadItsTurn() {
-    return searches > 1 && request.clock().nanos() - beganNanos >= SOCKET_TURN_NANOS;
+    return searches > 1 && request.clock().nanos() - beganNanos >= TURN_NANOS;
   }
 
   /** Throws a 429 if a search with this timeout has no more time to be parsed. */
@@ -97,11 +137,13 @@ final class ParsingTurns {
     long leftNanos = leftNanos(timeout, LEAST_AT_WORKER_NANOS);
     Future<?> timer =
         request.loop().schedule(() -> expire(started, timeout), leftNanos, NANOSECONDS);
+    deferred++;
     lastTurn =
         lastTurn
             .thenRunAsync(
                 () -> {
                   if (!started.isDone()) {
+                    inTurn = Thread.currentThread();
                     started.complete(start.get());
                   }
                 },
@@ -109,16 +151,23 @@ final class ParsingTurns {
             .handle(
                 (_, failure) -> {
                   timer.cancel(false);
+                  endTurn();
                   return failure != null && started.completeExceptionally(failure);
                 });
     return started.thenCompose(search -> search);
   }
 
   private void expire(CompletableFuture<?> started, Duration timeout) {
-    if (!started.isDone() && timeout.compareTo(longest) >= 0) {
-      isUnfinished = true;
+    if (!started.isDone()) {
+      noteUnbegun(timeout);
     }
     started.completeExceptionally(tooLate());
+  }
+
+  private void noteUnbegun(Duration timeout) {
+    if (timeout.compareTo(longest) >= 0) {
+      isUnfinished = true;
+    }
   }
 
   private long leftNanos(Duration timeout, long leastNanos) {
