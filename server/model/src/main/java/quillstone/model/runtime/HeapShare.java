@@ -65,6 +65,8 @@ public enum HeapShare {
   UPDATES(INBOUND, 0, 4, COORDINATOR),
   /** The pages of jobs. */
   PAGES(INBOUND, 0, 13, COORDINATOR),
+  /** Their queries, which they may keep for days. */
+  JOB_QUERIES(INBOUND, 0, 40, COORDINATOR),
   /** Large queries, and what searches read or list beforehand. */
   LARGE_QUERIES(PASSING, 0, 16, COORDINATOR),
   /** Large findings of shards that are being merged. */
@@ -111,7 +113,10 @@ public enum HeapShare {
     CACHE,
     /** They are given back whatever else waits, so work that cannot be refused waits for them. */
     PASSING,
-    /** They may belong to writes that wait for the index, so the index must not wait for them. */
+    /**
+     * They may belong to writes and jobs that wait for the index, so the index must not wait for
+     * them.
+     */
     INBOUND
   }
 

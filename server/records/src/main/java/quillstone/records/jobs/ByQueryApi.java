@@ -41,6 +41,12 @@ public record ByQueryApi(
     void catchUp(int source, BooleanSupplier wanted);
   }
 
+  static final String TAKEDOWN_ACTION = actionOf("takedown");
+
+  private static String actionOf(String verb) {
+    return "indices:data/write/" + verb + "/byquery";
+  }
+
   public List<Route> routes() {
     return List.of(
         route("delete", Access.WRITE, Action.DELETE),
@@ -88,10 +94,10 @@ public record ByQueryApi(
       int size =
           (int) Math.min(maxDocs, url.count("dry_run_size", DryRun.USUAL_SIZE, DryRun.MAX_SIZE));
       var dryRun = new DryRun(all, action, size, maxDocs, () -> !request.sender().hasHungUp());
-      return completedFuture(jobs.preview(size, dryRun::answer));
+      return completedFuture(jobs.preview(request, size, dryRun::answer));
     }
     return jobs.start(
-        "indices:data/write/" + verb + "/byquery",
+        actionOf(verb),
         verb + "-by-query " + all.stream().map(matches -> matches.index().name()).toList(),
         request,
         all.stream().map(Matches::binding).toList(),

@@ -71,6 +71,8 @@ public final class LocalJobs {
   private final Authenticator keys;
   private final PageRoom sources = new PageRoom(SOURCES_BYTES);
   private final Map<String, PageRoom> idsByAction = new HashMap<>();
+  private final Map<String, QueryRoom> queriesByAction = new HashMap<>();
+  private final QueryRoom previewedQueries = new QueryRoom(/* ofTakedowns= */ false);
   private final PageRoom previewedIds = new PageRoom(IDS_BYTES);
   private final Semaphore previews = new Semaphore(MAX_RUNNING);
   private final Map<Long, Running> running = new TreeMap<>();
@@ -90,8 +92,10 @@ public final class LocalJobs {
   }
 
   /** Runs a preview of so many ids on this thread. Previews count as a kind of their own. */
-  Response preview(int size, Supplier<Response> work) {
+  Response preview(Request request, int size, Supplier<Response> work) {
+    Runnable releaseQuery = previewedQueries.take(request.body());
     if (!previews.tryAcquire()) {
+      releaseQuery.run();
       throw full();
     }
     try (PageRoom.Lease lease = previewedIds.enter()) {
@@ -99,6 +103,7 @@ public final class LocalJobs {
       return work.get();
     } finally {
       previews.release();
+      releaseQuery.run();
     }
   }
 
@@ -120,6 +125,10 @@ public final class LocalJobs {
         >= MAX_RUNNING) {
       throw full();
     }
+    Runnable releaseQuery =
+        queriesByAction
+            .computeIfAbsent(action, _ -> new QueryRoom(action.equals(ByQueryApi.TAKEDOWN_ACTION)))
+            .take(request.body());
     Caller caller = request.caller();
     long number = ++lastNumber;
     ObjectNode heading =
@@ -151,6 +160,7 @@ public final class LocalJobs {
     CompletableFuture<Response> ended =
         CompletableFuture.runAsync(() -> work.accept(job.progress), Indices.OFF_LOOP)
             .whenComplete((_, _) -> ticks.cancel(false))
+            .whenComplete((_, _) -> releaseQuery.run())
             .handle(
                 (_, failure) ->
                     end(
