@@ -6,7 +6,7 @@
 
 **Cause.** A body of over 16 KiB begins on a worker. `ParsingTurns` made searches take turns, and looked at their time, only on a socket's thread.
 
-**Fix.** A worker too begins no further search of a request that has had it for 2 ms. The rest take turns with other requests, and end with their timeouts. Meanwhile the body's tree is charged to the heap. If there is no room for that, the request keeps its worker, but only for its time.
+**Fix.** A worker too begins no further search of a request that has had it for 2 ms. The rest take turns with other requests, and end with their timeouts. Since they keep the body's tree meanwhile, as a waiting search does for its retries, `TreeBudget` now counts the tree of any body over 16 KiB until its answer.
 
 **Cost.** Each later search of a long `_msearch` passes through the workers' queue.
 

@@ -1,5 +1,6 @@
 package quillstone.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import quillstone.http.Access;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
@@ -54,6 +56,20 @@ class HeldMemoryTest {
       client.close();
     }
     assertThat(served.client.call("GET /_slow").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aLongBodysTreeIsCountedUntilItsAnswer() throws IOException {
+    var answer = new CompletableFuture<Response>();
+    served.server.serve(List.of(Route.of("POST", "/_slow", Access.READ, _ -> answer)));
+    long before = HeapAccount.OF_PROCESS.lentTo(HeapShare.TREES);
+
+    served.client.send("POST /_slow", ("[" + "{},".repeat(10_000) + "{}]").getBytes(UTF_8));
+    Served.awaitUntil(() -> HeapAccount.OF_PROCESS.lentTo(HeapShare.TREES) > before + 800_000);
+    answer.complete(Response.acknowledged());
+
+    assertThat(served.client.read().status()).isEqualTo(200);
+    assertThat(HeapAccount.OF_PROCESS.lentTo(HeapShare.TREES)).isLessThanOrEqualTo(before);
   }
 
   @Test

@@ -172,9 +172,7 @@ final class Call {
       Supplier<CompletableFuture<Response>> handler = () -> exchange.handler().handle(request);
       var response =
           resources.reports.run(
-              route,
-              pass.endpoint().running,
-              () -> resources.trees.parse(route, body.length, handler));
+              route, pass.endpoint().running, () -> resources.trees.run(route, body, handler));
       parsed = true;
       var _ = response.exceptionally(Renderer::responseTo).thenAccept(this::respond);
     } catch (RuntimeException | StackOverflowError e) {

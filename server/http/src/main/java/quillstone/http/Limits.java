@@ -8,10 +8,7 @@ public final class Limits {
   /** A body that becomes a JSON tree, which can take 30 times its size in memory. */
   public static final int BODY_BYTES = 2 << 20;
 
-  /** What a JSON tree takes at most, for each byte of its text. */
-  public static final long TREE_BYTES_PER_BYTE = 30;
-
-  /** The limit of an index's definition, in which a restore sends all that has been added to it. */
+  /** The same for an index's definition, in which a restore sends all that has been added to it. */
   public static final int DEFINITION_BYTES =
       Math.clamp(HeapAccount.processBytes() / 96, BODY_BYTES, 16 << 20);
 

@@ -41,6 +41,11 @@ public record Request(
     return loop instanceof EventExecutor executor && executor.inEventLoop();
   }
 
+  /** About the heap that its body takes as a JSON tree, with what is parsed of that. */
+  public long treeBytes() {
+    return TreeBudget.estimate(body);
+  }
+
   /** Tells the milliseconds since it arrived, and does not keep its body in memory. */
   public LongSupplier stopwatch() {
     ServerClock time = clock;

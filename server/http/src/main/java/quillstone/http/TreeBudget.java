@@ -1,5 +1,6 @@
 package quillstone.http;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import quillstone.model.runtime.Allowance;
@@ -7,7 +8,8 @@ import quillstone.model.runtime.HeapShare;
 
 /**
  * Bounds the long bodies that are JSON trees at once, over all lanes. A tree can take 30 times the
- * room that its bytes were given, and lasts only while its handler runs. Thread-safe.
+ * room that its bytes were given, and a handler may keep it until its answer, to parse it again.
+ * Thread-safe.
  */
 final class TreeBudget {
   /** Up to this size the number of workers is bound enough. A longer body is always a worker's. */
@@ -15,6 +17,10 @@ final class TreeBudget {
 
   /** With bulks at a sixteenth of the heap, this keeps trees under a quarter of it. */
   private static final int DIVISOR = 8;
+
+  private static final long MOST_PER_BYTE = 30;
+  private static final long USUAL_PER_BYTE = 4;
+  private static final long USUAL_PER_VALUE = 80;
 
   private final Allowance heap = Allowance.of(HeapShare.TREES);
   private final int capacity;
@@ -25,18 +31,39 @@ final class TreeBudget {
     this.room = new Semaphore(capacity, /* fair= */ true);
   }
 
+  static long estimate(byte[] json) {
+    long values = 0;
+    for (byte each : json) {
+      values += each == ',' ? 1 : 0;
+    }
+    return USUAL_PER_BYTE * json.length + USUAL_PER_VALUE * values;
+  }
+
+  /** As {@link #parse}, and it then counts a long body's tree until the handler has its answer. */
+  CompletableFuture<Response> run(
+      Route route, byte[] body, Supplier<CompletableFuture<Response>> handler) {
+    if (body.length <= Limits.SMALL_REQUEST_BYTES
+        || route.maxBodyBytes() > Limits.DEFINITION_BYTES) {
+      return handler.get();
+    }
+    CompletableFuture<Response> answer = parse(route, body.length, handler);
+    long keptBytes = estimate(body);
+    heap.take(keptBytes);
+    return answer.whenComplete((_, _) -> heap.release(keptBytes));
+  }
+
   /**
-   * Runs the handler, after a wait for others to end if its body is a long one of this kind. It
-   * throws a 429 if the heap then has no room for the tree, unless that removes documents.
+   * Runs the handler, after a wait for others to end if its body is a very long one. It throws a
+   * 429 if the heap then has no room for the tree, unless that removes documents.
    */
-  <T> T parse(Route route, int bodyBytes, Supplier<T> handler) {
-    if (bodyBytes <= FREE_BYTES || route.maxBodyBytes() > Limits.DEFINITION_BYTES) {
+  private <T> T parse(Route route, int bodyBytes, Supplier<T> handler) {
+    if (bodyBytes <= FREE_BYTES) {
       return handler.get();
     }
     int bytes = Math.min(bodyBytes, capacity);
     room.acquireUninterruptibly(bytes);
     try {
-      return withHeap(route.lane(), Limits.TREE_BYTES_PER_BYTE * bodyBytes, handler);
+      return withHeap(route.lane(), MOST_PER_BYTE * bodyBytes, handler);
     } finally {
       room.release(bytes);
     }

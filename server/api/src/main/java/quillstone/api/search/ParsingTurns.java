@@ -11,10 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.index.Index;
 import quillstone.http.ApiException;
-import quillstone.http.Limits;
 import quillstone.http.Request;
-import quillstone.model.runtime.Allowance;
-import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.search.Margin;
 
@@ -36,14 +33,9 @@ final class ParsingTurns {
   /** A thread begins no further search of a request that has held it for this long. */
   private static final long TURN_NANOS = MILLISECONDS.toNanos(2);
 
-  /** For the trees of long bodies whose searches wait for turns. A process has one. */
-  private static final Allowance TREES = Allowance.of(HeapShare.TREES);
-
   private final Request request;
   private final long beganNanos;
   private int searches;
-  private int deferred;
-  private long treeBytes;
   private volatile @Nullable Thread inTurn;
   private volatile Duration longest = Duration.ZERO;
   private volatile boolean isUnfinished;
@@ -68,34 +60,7 @@ final class ParsingTurns {
     }
     searches++;
     longest = timeout.compareTo(longest) > 0 ? timeout : longest;
-    if (!hasHadItsTurn()) {
-      return true;
-    }
-    if (request.isOnLoop() || tryHoldTree()) {
-      return false;
-    }
-    // With no room to wait in, it keeps its worker, but only for its time.
-    if (!hasTime(timeout)) {
-      noteUnbegun(timeout);
-      throw tooLate();
-    }
-    return true;
-  }
-
-  private synchronized boolean tryHoldTree() {
-    long bytes = Limits.TREE_BYTES_PER_BYTE * request.body().length;
-    if (treeBytes == 0 && TREES.tryTake(bytes, 0)) {
-      treeBytes = bytes;
-    }
-    return treeBytes > 0;
-  }
-
-  private synchronized void endTurn() {
-    inTurn = null;
-    if (--deferred == 0) {
-      TREES.release(treeBytes);
-      treeBytes = 0;
-    }
+    return !hasHadItsTurn();
   }
 
   /** Throws the 429 that a large body gets too, if it is not parsed within its longest timeout. */
@@ -137,7 +102,6 @@ final class ParsingTurns {
     long leftNanos = leftNanos(timeout, LEAST_AT_WORKER_NANOS);
     Future<?> timer =
         request.loop().schedule(() -> expire(started, timeout), leftNanos, NANOSECONDS);
-    deferred++;
     lastTurn =
         lastTurn
             .thenRunAsync(
@@ -151,23 +115,17 @@ final class ParsingTurns {
             .handle(
                 (_, failure) -> {
                   timer.cancel(false);
-                  endTurn();
+                  inTurn = null;
                   return failure != null && started.completeExceptionally(failure);
                 });
     return started.thenCompose(search -> search);
   }
 
   private void expire(CompletableFuture<?> started, Duration timeout) {
-    if (!started.isDone()) {
-      noteUnbegun(timeout);
-    }
-    started.completeExceptionally(tooLate());
-  }
-
-  private void noteUnbegun(Duration timeout) {
-    if (timeout.compareTo(longest) >= 0) {
+    if (!started.isDone() && timeout.compareTo(longest) >= 0) {
       isUnfinished = true;
     }
+    started.completeExceptionally(tooLate());
   }
 
   private long leftNanos(Duration timeout, long leastNanos) {

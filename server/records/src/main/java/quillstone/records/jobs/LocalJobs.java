@@ -93,7 +93,7 @@ public final class LocalJobs {
 
   /** Runs a preview of so many ids on this thread. Previews count as a kind of their own. */
   Response preview(Request request, int size, Supplier<Response> work) {
-    Runnable releaseQuery = previewedQueries.take(request.body());
+    Runnable releaseQuery = previewedQueries.take(request.body().length, request.treeBytes());
     if (!previews.tryAcquire()) {
       releaseQuery.run();
       throw full();
@@ -128,7 +128,7 @@ public final class LocalJobs {
     Runnable releaseQuery =
         queriesByAction
             .computeIfAbsent(action, _ -> new QueryRoom(action.equals(ByQueryApi.TAKEDOWN_ACTION)))
-            .take(request.body());
+            .take(request.body().length, request.treeBytes());
     Caller caller = request.caller();
     long number = ++lastNumber;
     ObjectNode heading =

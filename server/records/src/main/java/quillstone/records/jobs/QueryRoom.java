@@ -15,9 +15,6 @@ final class QueryRoom {
   /** A shorter request is never refused, since the number of jobs bounds those. */
   private static final int SHORT_BYTES = 16 << 10;
 
-  private static final long HEAP_PER_BYTE = 4;
-  private static final long HEAP_PER_VALUE = 80;
-
   private final boolean ofTakedowns;
   private final Allowance heap;
 
@@ -31,14 +28,12 @@ final class QueryRoom {
     this.heap = heap;
   }
 
-  /** Takes room for a request with this body, or throws a 429. It returns what gives that back. */
-  Runnable take(byte[] body) {
-    long values = 0;
-    for (byte each : body) {
-      values += each == ',' ? 1 : 0;
-    }
-    long bytes = HEAP_PER_BYTE * body.length + HEAP_PER_VALUE * values;
-    if (body.length <= SHORT_BYTES || (ofTakedowns && heap.heldBytes() < heap.limitBytes())) {
+  /**
+   * Takes room for a request whose body is so long and takes so much heap, or throws a 429. It
+   * returns what gives that back.
+   */
+  Runnable take(int bodyBytes, long bytes) {
+    if (bodyBytes <= SHORT_BYTES || (ofTakedowns && heap.heldBytes() < heap.limitBytes())) {
       heap.take(bytes);
     } else if (!heap.tryTake(bytes, 0)) {
       throw ApiException.overloaded(

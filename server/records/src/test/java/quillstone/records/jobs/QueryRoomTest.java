@@ -1,6 +1,5 @@
 package quillstone.records.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Set;
@@ -10,21 +9,19 @@ import quillstone.model.runtime.HeapAccount;
 import quillstone.model.runtime.HeapShare;
 
 class QueryRoomTest {
-  private static final byte[] LONG = "\"ab\",".repeat(65_000).getBytes(UTF_8);
-
   private final HeapAccount account = new HeapAccount(512 << 20);
   private final QueryRoom room = roomOf(false);
 
   @Test
-  void longQueriesAreBoundedByTheirValuesAndShortOnesPassThem() {
-    Runnable first = room.take(LONG);
-    Runnable second = room.take(LONG);
+  void longQueriesAreBoundedAndShortOnesPassThem() {
+    Runnable first = room.take(1 << 20, 6 << 20);
+    Runnable second = room.take(1 << 20, 6 << 20);
 
-    assertThatThrownBy(() -> room.take(LONG)).hasMessageContaining("so long a query");
-    room.take("{}".getBytes(UTF_8)).run();
+    assertThatThrownBy(() -> room.take(1 << 20, 6 << 20)).hasMessageContaining("so long a query");
+    room.take(2, 8).run();
 
     first.run();
-    room.take(LONG).run();
+    room.take(1 << 20, 6 << 20).run();
     second.run();
   }
 
@@ -34,10 +31,11 @@ class QueryRoomTest {
     account.noteAlive(500 << 20);
     QueryRoom takedowns = roomOf(true);
 
-    assertThatThrownBy(() -> room.take(LONG)).hasMessageContaining("so long a query");
-    var _ = takedowns.take(LONG);
-    var _ = takedowns.take(LONG);
-    assertThatThrownBy(() -> takedowns.take(LONG)).hasMessageContaining("so long a query");
+    assertThatThrownBy(() -> room.take(1 << 20, 6 << 20)).hasMessageContaining("so long a query");
+    var _ = takedowns.take(1 << 20, 6 << 20);
+    var _ = takedowns.take(1 << 20, 6 << 20);
+    assertThatThrownBy(() -> takedowns.take(1 << 20, 6 << 20))
+        .hasMessageContaining("so long a query");
   }
 
   private QueryRoom roomOf(boolean takedowns) {
