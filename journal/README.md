@@ -174,7 +174,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [Leads in the storage engine that were ruled out](storage-leads-ruled-out.md)
 - [What the young documents cost a large node](cost-of-the-young.md)
 - [Six million documents on a node](six-million-a-node.md)
-- [One account of the heap](heap-account.md)
+- [One table of the heap, and one reserve](heap-account.md)
 
 ## Takedowns, backups and security
 
@@ -185,6 +185,8 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 - [A closed receipt names the shards that it speaks for](stored-erasure.md)
 - [Takedowns at a second site](standby.md)
 - [Backups in a bucket](buckets.md)
+- [Stores that ignore conditions](stores-that-ignore-conditions.md)
+- [Telling a cluster from its clone](clones.md)
 - [A restore stages its new takedowns, and joins them once](staged-takedowns.md)
 - [A reindex is on record before its checks](announced-reindexes.md)
 - [Receipts wait for a folder that a node has replaced](replaced-folders.md)

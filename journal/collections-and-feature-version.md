@@ -171,11 +171,13 @@ Data that lacks an addition is read as before.
 | | Accepted losses: `Ancestry`, in `Ledger`, `Delta`, `KeptState` and `Adopt`, with `KeptState.Stamp.branch` and `AdoptLate` |
 | | The record of copies: `Copy.plain`, `BeginCopy.plain`, `Relative.replaced`, `Rename.seen` and `parted`, a `PendingJoin` of one side, and an unknown side of `Announced` |
 | | Coverage: `LineageIdentity.lacking`, `Standby.joined` and `folders`, `OffsiteCommand.Supplied` and `Locate`, and `SetStandby.resumes` |
-| | Aliases' histories: `Alias.tookWrites` and `writtenUntil`, `CollectionEntry.joined` and `CollectionCommand.Heard` |
-| Searches | `Query.Fuzzy`, `LaterFields`, `LaterTerms` and `HashedIds`, and `Slice.ids` |
-| Backups and exported lists | `origin.sharing`, the notes' `checksum`, and a digest of the lineage in a list's `chain` |
+| | Aliases' histories: `Alias.onlyRead`, `heard` and `writtenUntil`, `CollectionEntry.joined`, `joinedTo` and `steady`, and `CollectionCommand.Heard` |
+| | `CollectionCatalog.earlyRecord`, `Copy.serial`, and `unrouted` in `BeginRestore` and `Restore` |
+| | Clones: `Command.PassBaton` and `KeepBaton`, `Ledger.changedBatons`, `Delta.batons`, `OffsiteCommand.NoteGathered` and `Outrun`, `Offsite.gathered` and `changedBranch`, and `Standby.outrun` |
+| Searches | `Query.Fuzzy`, `LaterFields`, `LaterTerms` and `HashedIds`, `Slice.ids` and `Search.outdatedBy`. An older node skips `ScoreCurve.Factor.zeroIfUnscored`. |
+| Backups and exported lists | `origin.sharing` and `copy`, the notes' `checksum` and `gathered`, and a digest of the lineage in a list's `chain` |
 | Messages | `Request.Claim.routed`, `Reply.Overtaken.covered` and `Hit.unrouted`. An older node skips `Reply.Referral.asOf`, `Fitness.diskFull` and `logStuck`, `NodeStatus.unfitness` and `unreached`, `Spend.undone`, `Evidence.ByPeer.reader` and `read`, `ShardRequest.coming`, `ShardReply.proofMicros` and `Outlook.holdups`. |
-| Ids of scrolls | `WalkTarget.filters` and `slicesByIds`, and `ListPlace.seed`, which an older node skips |
+| Ids of scrolls | `WalkTarget.filters` and `upgraded`, and `ListPlace.seed`, which an older node skips |
 | `node.pem` | Lines `Former authority:`, which an older node skips |
 
 ## What each feature version added

@@ -8,7 +8,9 @@
 
 **Fix.** The node that is asked for leave first calls each coordinator that the leader does not hear. If one answers, no replica gets leave. To refuse for every absent coordinator would have let a dead one hold up all restarts.
 
-A coordinator that is cut only from a follower still has marks committed, so leave ignores that. One that is also cut from the node that was asked cannot be told from a dead one.
+A coordinator that is cut only from a follower still has marks committed, so leave ignores that.
+
+**Still open,** as a second tester showed (case `may-stop-overlooks-a-cut-off-coordinator-if-the-controllers-are-the-other-coordinators`), if the node that is asked is behind the same cut, or if the controllers hear the coordinator and it does not hear them. The replicas could report whose probes they get, and a coordinator that it hears no leader. Neither was tried, for lack of time. `RolloutTest.norIfTheyHearItButItDoesNotHearThem` is expected to fail.
 
 **Test.** `RolloutTest.norToAReplicaWhileACoordinatorIsUpWithoutControllers`.
 

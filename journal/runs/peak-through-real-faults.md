@@ -126,3 +126,16 @@ Traffic began a minute after the load. The second step, after five minutes of it
 ## With the coordinator's loop counted as a queue
 
 **The question.** Nine in ten of the partial answers at 35,000 named a busy coordinator, and admission [now counts that loop](../floods.md). Does a sustained overload then leave the admitted searches complete, where the build before did not, on the same machines? And does 25,000 still hold with the heap's new table? One machine cannot say: its data nodes fill long before a coordinator's loop does.
+
+One cluster, with TLS, slow shards and pauses, and no other fault. The data nodes ran `5f46fe4b`. The coordinators ran that, then the same with the earlier admission, and then the first again. Each step is 80 s in the first turn, which began about two minutes after the load, and 60 s in the others. No answer was wrong, and none was audited. No canary ran.
+
+| admission | at 25,000: good | refused; partial; late | at 35,000: good | partial, of the admitted | late | writes refused |
+| --- | --- | --- | --- | --- | --- | --- |
+| New | **99.83%** | 859; 1,710; 846 | **80.9%** | 0.22% | 35,231 | 37,822 |
+| Earlier | 99.91% | 11; 75; 1,299 | **82.3%** | **5.7%** | 633 | 7,644 |
+| New | 99.92% | 640; 500; 82 | **82.5%** | 0.28% | 1,353 | 19,768 |
+
+- **Partial answers fell twentyfold, and became refusals.** No more are good, so the limit is still about 29,000 a second, which the coordinators' single loops of searches set. The data machines could serve more.
+- More refused searches mean more refused puts, by the rule that puts share in a flood.
+- Nearly all of the first turn's late answers at 35,000, and the earlier admission's at 25,000, were at the one driver that also writes.
+- **A cost at 25,000 is not ruled out.** The new admission refused 640 and 859 there, against 11. In its second turn nine in ten of the misses came within two seconds, so one unlucky pause would explain it too.

@@ -35,6 +35,7 @@ import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.store.CollectionAdmin;
 import quillstone.simulation.cluster.Shape;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Fabric;
 
 /** Leaves to stop, asked of the real cores by operators who do not know of each other. */
@@ -134,6 +135,15 @@ class RolloutTest {
 
     script.crash(Y);
     assertThat(script.world.await(ask(X, A))).isEmpty();
+  }
+
+  @Test
+  @KnownBug("may-stop-overlooks-a-coordinator-that-is-cut-from-the-controllers")
+  void norIfTheyHearItButItDoesNotHearThem() {
+    script.cluster.node(X).control().controllers().forEach(node -> script.fabric.cut(node, Y));
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.world.await(ask(X, A))).isPresent();
   }
 
   @Test
