@@ -152,7 +152,7 @@ public final class Latecomers {
     underWay = stamp;
     quietUntilTick = ticks + ticksOfSilence;
     if (recalled != null && isRecalled(stamp)) {
-      judge(node, recalled, ledger, ancestry.basis(), era);
+      judge(node, recalled, ledger, ancestry, era);
     } else {
       send.accept(node, new Reply.Recall());
     }
@@ -178,13 +178,14 @@ public final class Latecomers {
     return recalled != null && recalled.stamp().equals(stamp);
   }
 
-  private void judge(NodeId node, KeptState kept, Ledger ledger, Ancestry.Basis basis, long era) {
+  private void judge(NodeId node, KeptState kept, Ledger ledger, Ancestry ancestry, long era) {
+    Ancestry.Basis basis = ancestry.basis();
     Definitions theirs = kept.definitions();
     Definitions own = Definitions.of(ledger);
     long digest = theirs.digest();
     boolean clashes = theirs.mayShareNumbersWith(own, era);
     if ((overruled.contains(node) && !clashes)
-        || digest == basis.digest()
+        || ancestry.repeatsABasis(kept.stamp(), digest)
         || digest == own.digest()) {
       propose.accept(new Command.AdoptLate(kept, null));
     } else if (!kept.follows(basis.stamp())

@@ -71,7 +71,7 @@ final class Adoption {
 
   /** Too few nodes may have been heard to be sure that no later copy is missing from them. */
   static Ledger withDefinitionsOf(KeptState kept, Ledger old) {
-    return old.with(kept.definitions()).withForgottenCopies();
+    return old.with(kept.definitions().asSettledAs(Definitions.of(old))).withForgottenCopies();
   }
 
   /** Lists the nodes that the groups have come to name. The feature version does not fall. */

@@ -2,8 +2,10 @@ package quillstone.control.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.state.KeptState.Stamp;
+import quillstone.model.wire.Added;
 
 /**
  * What a cluster that has accepted a loss has made up for. Each loss begins a <em>branch</em> of
@@ -17,8 +19,9 @@ import quillstone.control.state.KeptState.Stamp;
  * @param covered the latest state of each earlier branch that was taken, or found to add nothing,
  *     or given up by the operator
  * @param basis the last that was taken
+ * @param formerBases the last that was taken of each other branch
  */
-public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis basis) {
+public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis basis, @Added(1) List<Basis> formerBases) {
   /** Every node is sent them. A state of a branch that has dropped out is judged again. */
   private static final int MAX_BRANCHES = 16;
 
@@ -34,7 +37,8 @@ public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis b
   /** The branch that begins from a state, which had that ancestry itself. */
   public static Ancestry beginning(
       long branch, long firstView, Basis basis, @Nullable Ancestry earlier) {
-    return new Ancestry(branch, firstView, List.of(), basis).covering(basis.stamp(), earlier);
+    List<Basis> former = earlier == null ? List.of() : earlier.basesBefore(basis);
+    return new Ancestry(branch, firstView, List.of(), basis, former).covering(basis.stamp(), earlier);
   }
 
   public static long branchOf(@Nullable Ancestry ancestry) {
@@ -57,7 +61,22 @@ public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis b
   }
 
   Ancestry basedOn(Basis taken) {
-    return new Ancestry(branch, firstView, covered, taken);
+    return new Ancestry(branch, firstView, covered, taken, basesBefore(taken));
+  }
+
+  /** Whether a state, with that digest of its definitions, says what one that was taken did. */
+  public boolean repeatsABasis(Stamp stored, long digest) {
+    return digest == basis.digest
+        || formerBases.stream()
+            .anyMatch(it -> it.stamp.branch() == stored.branch() && it.digest == digest);
+  }
+
+  private List<Basis> basesBefore(Basis next) {
+    List<Basis> all =
+        Stream.concat(formerBases.stream(), Stream.of(basis))
+            .filter(it -> it.stamp.branch() != next.stamp.branch())
+            .toList();
+    return all.stream().skip(Math.max(0, all.size() - MAX_BRANCHES)).toList();
   }
 
   /** Covers a state too, and all that its own ancestry does. */
@@ -72,6 +91,6 @@ public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis b
       }
     }
     List<Stamp> latest = all.subList(Math.max(0, all.size() - MAX_BRANCHES), all.size());
-    return new Ancestry(branch, firstView, List.copyOf(latest), basis);
+    return new Ancestry(branch, firstView, List.copyOf(latest), basis, formerBases);
   }
 }

@@ -48,12 +48,8 @@ public record Definitions(
    * lineage has settled is left out, since either side would finish that by itself.
    */
   public long digest() {
-    List<CollectionEntry> opened =
-        catalog.entries().stream()
-            .map(it -> it.isClosing() ? it : it.in(CollectionEntry.Phase.OPEN).at(it.lineage(), 0))
-            .toList();
     byte[] bytes =
-        CODEC.encode(new Definitions(catalog.withEntries(opened).settled(), restores, settings));
+        CODEC.encode(new Definitions(catalog.withEntries(opened()).settled(), restores, settings));
     try {
       return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
     } catch (NoSuchAlgorithmException e) {
@@ -61,13 +57,33 @@ public record Definitions(
     }
   }
 
+  private List<CollectionEntry> opened() {
+    return catalog.entries().stream()
+        .map(it -> it.isClosing() ? it : it.in(CollectionEntry.Phase.OPEN).at(it.lineage(), 0))
+        .toList();
+  }
+
+  /** For those that only add to the other's: no collection that it has opened is shut again. */
+  Definitions asSettledAs(Definitions other) {
+    List<CollectionEntry> entries =
+        catalog.entries().stream()
+            .map(
+                it ->
+                    other.catalog.ownerOf(it.id()) instanceof CollectionEntry known
+                            && !other.catalog.unsettled().contains(known.lineage())
+                        ? known
+                        : it)
+            .toList();
+    return new Definitions(catalog.withEntries(entries), restores, settings);
+  }
+
   /**
    * Whether these leave each of the other's collections as it is, with its names and lineage to
    * itself. Whatever was written to those by the other definitions then stands by these too.
    */
   public boolean onlyAddTo(Definitions other) {
-    List<CollectionEntry> earlier = other.catalog.entries();
-    Set<CollectionEntry> added = new HashSet<>(catalog.entries());
+    List<CollectionEntry> earlier = other.opened();
+    Set<CollectionEntry> added = new HashSet<>(opened());
     if (!earlier.stream().allMatch(added::remove)) {
       return false;
     }

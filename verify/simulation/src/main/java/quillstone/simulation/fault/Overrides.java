@@ -112,6 +112,7 @@ public final class Overrides {
     Set<Envelope> since = Collections.newSetFromMap(new IdentityHashMap<>());
     world.fabric().watch(since::add);
     world.fabric().setExpired(envelope -> !since.contains(envelope));
+    catalog.noteLoss();
     cluster.acceptLoss(copy);
   }
 
@@ -166,7 +167,7 @@ public final class Overrides {
   }
 
   /**
-   * That excuses no loss: a catalog can conflict only if a node was given up or went back before.
+   * That excuses no loss: a catalog can conflict only as {@link CatalogDriver#mayConflict} says.
    */
   private void giveUpRefusedCatalogs() {
     Ledger ledger = cluster.register().ledger();

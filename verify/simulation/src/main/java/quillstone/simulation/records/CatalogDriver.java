@@ -75,6 +75,12 @@ public final class CatalogDriver {
   private int givenUp;
   private int emptiedOnAdvice;
 
+  /** Such a change may be on one disk alone, until a later one is acknowledged. */
+  private boolean lastChangeIsUnanswered;
+
+  private boolean lossFollowedUnansweredChange;
+  private boolean changedSinceThen;
+
   public CatalogDriver(SimCluster cluster, Dice dice) {
     this.cluster = cluster;
     this.world = cluster.world();
@@ -100,6 +106,10 @@ public final class CatalogDriver {
     }
   }
 
+  public void noteLoss() {
+    lossFollowedUnansweredChange |= lastChangeIsUnanswered;
+  }
+
   public void noteNodeGivenUp() {
     givenUp++;
   }
@@ -111,9 +121,9 @@ public final class CatalogDriver {
     emptiedOnAdvice += damage().wiped() - before;
   }
 
-  /** Whether anything has happened after which a stored catalog may conflict with the cluster's. */
+  /** Whether anything has happened after which a stored catalog may conflict with the cluster's: damage, or a change on each side of a loss, of which the first was never acknowledged. */
   public boolean mayConflict() {
-    return damage().excuses(new Damage(0, 0, 0));
+    return changedSinceThen || damage().excuses(new Damage(0, 0, 0));
   }
 
   /** Call it on a cluster that has healed. */
@@ -156,7 +166,7 @@ public final class CatalogDriver {
     String name = "index" + ++serial;
     var spec = new CollectionSpec(name, dice.oneOf(1, 2, 3), Mapping.DEFAULT);
     Damage then = damage();
-    boolean told = answerTo(service.create(spec, CollectionAdmin.Purpose.PLAIN, TERMS)) != null;
+    boolean told = isAcknowledged(service.create(spec, CollectionAdmin.Purpose.PLAIN, TERMS));
     CollectionEntry created = service.catalog().named(name);
     if (told && created != null) {
       int id = created.id();
@@ -233,10 +243,16 @@ public final class CatalogDriver {
       CompletableFuture<Boolean> call,
       Predicate<CollectionCatalog> holds) {
     Damage then = damage();
-    if (answerTo(call) != null) {
+    if (isAcknowledged(call)) {
       world.trace(() -> "CATALOG: " + told + " is acknowledged");
       facts.add(new Fact(told, about, then, holds));
     }
+  }
+
+  private boolean isAcknowledged(CompletableFuture<?> change) {
+    changedSinceThen |= lossFollowedUnansweredChange;
+    lastChangeIsUnanswered = answerTo(change) == null;
+    return !lastChangeIsUnanswered;
   }
 
   private static boolean has(CollectionCatalog catalog, int id, Predicate<CollectionEntry> test) {
