@@ -18,7 +18,7 @@ A loss can go back to a set of controllers that shares no node with the lost one
 | --- | --- |
 | The outlived controller sets its log aside | After two losses with the clock set back, the only real controllers have the lower era. Standing down keeps their log, and another `accept-loss` goes above the era that the node showed. |
 | An era in the evidence | Bytes in every search. A loss begins an epoch in every group already. |
-| A node with no state gives `accept-loss` to every controller that answers | Two sets might both go on, in one era. It goes to the set that the node believes in, and to the others only if none of those answers. |
+| A node with no state gives `accept-loss` to every controller that answers | Two sets might both go on, in one era. It goes to the set that the node believes in, and to the others only if none of those answers, or if they are [voters that all of it goes by](going-on-from-a-retired-log.md). |
 
 Two wrong guesses, both shown by `RandomLossesTest`, whose returning controllers never stand down. We thought that the recovery need not refer anybody, and nodes then joined the returning controllers while it waited for them. And we thought that a node could exit at once: in 1 of 100 seeds it joined the old controllers again at each start.
 

@@ -9,10 +9,12 @@ restarted, and kept a core busy. Health was yellow.
 disk. Its close waits until all that is committed is applied. If a read fails after that wait has begun, the
 applying thread neither goes on nor ends, so the close never returned and the log was never opened again.
 
-**Fix.** `Session.close` first waits until those entries are applied, or until the failed read has made
-Ratis close itself. Ratis offers no way to end that thread, so a gap remains: a commit would have to arrive in
-the moment between our wait and Ratis's, and its entry be unreadable.
+**Fix.** `StuckApplier` watches each close, and ends that thread if it has failed. Ratis has no public way to
+do so, so it uses reflection. A first fix only waited until the entries were applied before it closed. That left
+a gap for a commit that arrived just after the wait, which the second test shows by holding a new leader's first
+flush until Ratis has begun to close.
 
-**Cost.** None, since the close waited for the same entries before.
+**Cost.** None.
 
-**Test.** `FaultSweepTest.aReadThatFailsWhileTheLogClosesLeavesItFreeToOpen`.
+**Test.** `FaultSweepTest.aReadThatFailsWhileTheLogClosesLeavesItFreeToOpen`, and
+`soDoesOneOfAnEntryThatIsCommittedOnlyOnceTheCloseHasBegun`. Both fail if Ratis renames what is reflected on.

@@ -24,6 +24,6 @@ The controllers were put back from one copy twice. The second time the data node
 | The clock in the low bits of the term | The nodes could be told where the era began, but a returning controller could not. |
 | The clock alone | Collections skip a range of shard numbers for each loss, so they need the count. |
 
-**Not covered.** If the clock has gone back and no node tells of the first loss, the second era is the lower. A node of the first then gets no read answered until it is restarted. Two losses that share a count also skip the same range of shard numbers.
+If the clock has gone back and no node tells of the first loss, the second era is the lower. Once a node of the first is heard, [the controllers stand down](../one-era-and-one-set.md), and status asks for another override, which goes above both. Two losses that share a count skip the same range of shard numbers, so a node whose folders could pass for another index's [joins only on an empty one](../catalog-at-the-join.md).
 
 **Test.** `DisksTest`.

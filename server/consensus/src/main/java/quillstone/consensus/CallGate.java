@@ -80,6 +80,11 @@ final class CallGate implements Calls.Handler {
     consent = new Consent(newEra, log.end().index());
   }
 
+  /** For the same log, opened again with other voters. */
+  void keepConsentOf(CallGate earlier) {
+    consent = earlier.consent;
+  }
+
   /** The call by which a leader whose log ends there has a follower stand at once. */
   static byte[] handOver(NodeId leader, NodeId follower, Position end) {
     return StartLeaderElectionRequestProto.newBuilder()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -49,12 +50,18 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Set<RaftPeerId> unanswered = ConcurrentHashMap.newKeySet();
 
   private volatile boolean dismissed;
+  private volatile BooleanSupplier mayAskForVotes = () -> false;
 
   NetworkRpc(Calls calls, FloorRefusals vetting, Progress progress, ElectionPace pace) {
     this.pace = pace;
     this.progress = progress;
     this.calls = calls;
     this.vetting = vetting;
+  }
+
+  /** Until this is called, the server asks for no vote. */
+  void askForVotesWhile(BooleanSupplier condition) {
+    mayAskForVotes = condition;
   }
 
   NodeId self() {
@@ -96,6 +103,9 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
       RequestVoteReplyProto refusal = vetting.refusalOf(request);
       if (refusal != null) {
         return refusal;
+      }
+      if (!mayAskForVotes.getAsBoolean()) {
+        throw new IOException("it goes by other voters than its log has");
       }
       return request.getPreVote() ? askWhetherToStand(request) : stand(request);
     } finally {

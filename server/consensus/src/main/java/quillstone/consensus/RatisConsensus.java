@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,7 @@ import quillstone.control.admission.Readmission;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
+import quillstone.control.log.Prospect;
 import quillstone.control.log.Standing;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DiskGate;
@@ -79,7 +81,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private int watchesAstray;
 
   /** The voters that the next or the present session goes by at its start, if not its log's. */
-  private @Nullable List<NodeId> presumed;
+  private Session.@Nullable Presumption presumed;
+
+  /** Of the session that was closed for that, until the next is open. */
+  private @Nullable CallGate formerGate;
 
   private RatisConsensus(
       LogFolder folder, Network network, Loop loop, Loop wire, List<NodeId> controllers) {
@@ -194,6 +199,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public @Nullable Prospect prospect() {
+    return leader() == null ? readmission.prospect() : null;
+  }
+
+  @Override
   public boolean acceptLoss(long clockMillis) {
     Readmission.Log log = opened == null ? null : opened.sample();
     if (opened != null && log != null) {
@@ -304,20 +314,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       return;
     }
     Floor floor = readmission.floor();
-    List<NodeId> best = readmission.voters();
-    boolean astray =
-        floor != null
-            && !readmission.admitted()
-            && open.leader() == null
-            && !best.equals(open.voters())
-            && !best.equals(presumed);
-    watchesAstray = astray ? watchesAstray + 1 : 0;
+    List<NodeId> best = readmission.admitted() ? open.votersOfLog() : readmission.voters();
+    watchesAstray = floor != null && isAstray(open, best) ? watchesAstray + 1 : 0;
     if (watchesAstray > WATCHES_ASTRAY) {
-      // Ratis gives no vote to a candidate that it does not know, and none unless it knows itself.
-      LOG.info("{} has an old log, and takes the voters to be {}", self, best);
-      closeSession();
-      presumed = best;
-      watchesUntilOpening = 0;
+      reopenWith(open, best);
       return;
     }
     if (open.voters().equals(List.of(self)) && floor != null && open.isBeforeEraOf(floor.term())) {
@@ -339,6 +339,26 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
   }
 
+  /**
+   * Ratis gives no vote to a candidate that it does not know, and none unless it knows itself. Nor
+   * does it vote or stand if its log ends in the middle of the step that drops it, though that log
+   * may be the only one that the others would vote for.
+   */
+  private boolean isAstray(Session open, List<NodeId> best) {
+    return open.leader() == null
+        && (presumed == null || !best.equals(presumed.voters()))
+        && (!best.equals(open.voters()) || (best.contains(self) && !open.mayStand()));
+  }
+
+  private void reopenWith(Session open, List<NodeId> voters) {
+    LOG.info("{} has no leader, and takes the voters to be {}", self, voters);
+    Floor promised = close(open, readmission::reopen);
+    presumed = open.presuming(voters, promised.end());
+    formerGate = open.callGate();
+    watchesAstray = 0;
+    watchesUntilOpening = 0;
+  }
+
   private void openSession(Machine machine, byte[] empty) throws IOException {
     machine.restore(empty);
     var vetting = new FloorRefusals(readmission::floor);
@@ -352,6 +372,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       // The error may be a bad sector, or a sick volume that all the controllers share.
       if (unreadableOpenings >= UNREADABLE_OPENINGS && readmission.othersHold(folder.cluster())) {
         unreadableOpenings = 0;
+        presumed = null;
+        formerGate = null;
         folder.setAside("it cannot be read, and the others have theirs: " + obstacle);
       }
       throw failure;
@@ -359,6 +381,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     obstacle = null;
     unreadableOpenings = 0;
     tidied = false;
+    if (formerGate != null) {
+      opening.callGate().keepConsentOf(formerGate);
+      formerGate = null;
+    }
     session = opening;
     loop.execute(
         () -> {
@@ -369,14 +395,20 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private void closeSession() {
     Session open = session;
-    session = null;
     presumed = null;
     if (open != null) {
-      loop.execute(() -> opened = null);
-      Floor promised = open.close();
-      boolean mustAsk = open.callGate().isSuperseded() || open.isDismissed();
-      loop.execute(() -> readmission.restart(mustAsk ? null : promised));
+      var _ = close(open, readmission::restart);
     }
+  }
+
+  /** Gives the most that the session can have promised, also to the loop unless that is void. */
+  private Floor close(Session open, Consumer<Floor> onLoop) {
+    session = null;
+    loop.execute(() -> opened = null);
+    Floor promised = open.close();
+    boolean mustAsk = open.callGate().isSuperseded() || open.isDismissed();
+    loop.execute(mustAsk ? () -> readmission.restart(null) : () -> onLoop.accept(promised));
+    return promised;
   }
 
   private void stopNode(Throwable cause) {

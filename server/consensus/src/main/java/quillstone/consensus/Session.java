@@ -54,6 +54,10 @@ final class Session {
   private final CallGate callGate;
   private final Progress progress;
   private final ElectionPace pace;
+  private final @Nullable Presumption presumed;
+
+  /** Just past the log's end when it opened. */
+  private final long presumedIndex;
 
   private final ClientId client = ClientId.randomId();
   private long lastCall;
@@ -69,6 +73,13 @@ final class Session {
     }
   }
 
+  /**
+   * Voters for Ratis to go by in place of its log's, until a leader calls.
+   *
+   * @param ofLog those that the log itself names
+   */
+  record Presumption(List<NodeId> voters, List<NodeId> ofLog) {}
+
   private Session(
       LogFolder folder,
       RaftServer.Division division,
@@ -76,7 +87,11 @@ final class Session {
       NetworkRpc rpc,
       FloorRefusals vetting,
       Progress progress,
-      ElectionPace pace) {
+      ElectionPace pace,
+      @Nullable Presumption presumed,
+      long presumedIndex) {
+    this.presumed = presumed;
+    this.presumedIndex = presumedIndex;
     this.folder = folder;
     this.division = division;
     this.machine = machine;
@@ -89,14 +104,10 @@ final class Session {
     this.callGate = new CallGate(division, machine, folder, vetting, progress, pace, era);
   }
 
-  /**
-   * Opens the log. A failure gives up nothing, so the caller may try again.
-   *
-   * @param presumed the voters of a better log, to go by until this one catches up, or null
-   */
+  /** Opens the log. A failure gives up nothing, so the caller may try again. */
   static Session open(
       LogFolder folder,
-      @Nullable List<NodeId> presumed,
+      @Nullable Presumption presumed,
       Calls calls,
       FloorRefusals vetting,
       Consensus.Machine fed,
@@ -118,7 +129,7 @@ final class Session {
     stored.mend();
     VoterEntries.forget(folder);
     if (presumed != null) {
-      VoterEntries.presume(folder, presumed, stored.lastIndex() + 1);
+      VoterEntries.presume(folder, presumed.voters, stored.lastIndex() + 1);
     }
     RaftServer server =
         start(folder, requireNonNullElse(fed.voters(), folder.controllers()), machine, rpc);
@@ -129,7 +140,18 @@ final class Session {
       }
       folder.syncAll();
       var session =
-          new Session(folder, server.getDivision(GROUP), machine, rpc, vetting, progress, pace);
+          new Session(
+              folder,
+              server.getDivision(GROUP),
+              machine,
+              rpc,
+              vetting,
+              progress,
+              pace,
+              presumed,
+              stored.lastIndex() + 1);
+      // A leader's first entry would put the presumed voters into its log.
+      rpc.askForVotesWhile(() -> session.voters().equals(session.votersOfLog()));
       calls.serveWith(session.callGate);
       return session;
     } catch (IOException failure) {
@@ -204,10 +226,30 @@ final class Session {
     return end == null
         ? null
         : new Readmission.Log(
-            folder.cluster(), division.getInfo().getCurrentTerm(), end, voters(), votersIndex());
+            folder.cluster(),
+            division.getInfo().getCurrentTerm(),
+            end,
+            votersOfLog(),
+            votersIndex());
+  }
+
+  /** For the next session. Ask once this one has closed, where its log then ended. */
+  Presumption presuming(List<NodeId> voters, Position end) {
+    return new Presumption(voters, votersOfLog(end));
   }
 
   /** By the last entry that names any, committed or not. */
+  List<NodeId> votersOfLog() {
+    return votersOfLog(requireNonNullElse(end(), Position.START));
+  }
+
+  private List<NodeId> votersOfLog(Position end) {
+    boolean stillPresumes =
+        end.index() < presumedIndex && division.getRaftConf().getLogEntryIndex() == presumedIndex;
+    return presumed != null && stillPresumes ? presumed.ofLog : voters();
+  }
+
+  /** Those that Ratis goes by: the log's, or the presumed. */
   List<NodeId> voters() {
     RatisMachine.Seated seated = machine.seated();
     RaftConfiguration configuration = division.getRaftConf();
@@ -420,7 +462,7 @@ final class Session {
   /** Gives the most that this server can have promised. */
   Floor close() {
     callGate.close();
-    awaitApplied();
+    StuckApplier.guardAgainst(division);
     Position flushed = flushed();
     try {
       division.getRaftServer().close();
@@ -430,18 +472,6 @@ final class Session {
     // A leader counts its own flush toward a commit until the very end.
     boolean flushedMore = division.getRaftLog().getFlushIndex() > flushed.index();
     return new Floor(division.getInfo().getCurrentTerm(), flushedMore ? flushed() : flushed);
-  }
-
-  /**
-   * A server that is closing waits until all that is committed is applied, and does so for ever if
-   * a read fails meanwhile. Before that, a failed read makes it close itself.
-   */
-  private void awaitApplied() {
-    DivisionInfo info = division.getInfo();
-    RaftLog log = division.getRaftLog();
-    while (info.isAlive() && info.getLastAppliedIndex() < log.getLastCommittedIndex()) {
-      LockSupport.parkNanos(APPLY_CHECK_NANOS);
-    }
   }
 
   /** No entry is acknowledged before it is flushed. */

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.ControllerChoice;
 import quillstone.control.Operator;
 import quillstone.control.log.Standing;
@@ -91,6 +93,47 @@ class ChangingSetTest {
     cluster.awaitJoined(COORDINATOR);
 
     assertThat(cluster.change()).isGreaterThan(revision);
+  }
+
+  /** Its log ends in the middle of the step that dropped it, and no node asks it for its status. */
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {true, false})
+  void aLossGoesOnFromTheLogOfARetiredController(boolean restarted) throws IOException {
+    NodeId retired = cluster.followers().getFirst();
+    List<NodeId> voters =
+        Stream.concat(LiveCluster.allBut(retired).stream(), Stream.of(SPARES.getFirst())).toList();
+    change(voters);
+    long lost = cluster.change();
+    SPARES.subList(1, 3).forEach(cluster::stop);
+    for (NodeId voter : voters) {
+      cluster.stop(voter);
+      IOUtils.rm(cluster.logFolder(voter));
+    }
+    if (restarted) {
+      cluster.stop(retired);
+      cluster.start(retired);
+    }
+    voters.forEach(cluster::start);
+
+    eventually(
+        "the loss is accepted",
+        () ->
+            cluster
+                .front()
+                .acceptLoss(Requester.INSIDE, LiveCluster.PATIENCE_NANOS)
+                .exceptionally(_ -> false)
+                .join());
+
+    for (NodeId id : List.of(COORDINATOR, retired)) {
+      if (id.equals(COORDINATOR) || !restarted) {
+        eventually(id + " stops itself", () -> !cluster.node(id).failures.isEmpty());
+        cluster.stop(id);
+        cluster.start(id);
+      }
+    }
+    cluster.awaitJoined(COORDINATOR);
+    assertThat(cluster.change()).isGreaterThan(lost);
+    awaitSettled(voters);
   }
 
   @Test

@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.ControlClient;
+import quillstone.control.Operator;
+import quillstone.control.client.MemoryFile;
 import quillstone.control.log.Standing;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Requester;
@@ -191,8 +195,66 @@ class DisksTest {
     cluster.awaitAdmitted(first);
   }
 
+  /** A node stores how far the log has come only every two seconds. */
+  @Test
+  void aStoredCatalogExposesOldDisksThoughTheNodesRememberNothingLater() throws IOException {
+    cluster.stopAll();
+    var copied = new ArrayList<>(List.of(memoryOf(COORDINATOR)));
+    CONTROLLERS.forEach(id -> copied.addAll(List.of(memoryOf(id), cluster.logFolder(id))));
+    for (Path path : copied) {
+      LiveCluster.copy(path, root.resolve("copy-" + copied.indexOf(path)));
+    }
+    cluster.startAll();
+    new Operator(cluster.front()).configure(Map.of("a", "b"), List.of()).join();
+    cluster.stopAll();
+    for (Path path : copied) {
+      LiveCluster.copy(root.resolve("copy-" + copied.indexOf(path)), path);
+    }
+
+    CONTROLLERS.forEach(cluster::start);
+    cluster.start(COORDINATOR);
+
+    await()
+        .atMost(Duration.ofNanos(PATIENCE_NANOS))
+        .untilAsserted(() -> assertThat(cluster.waits()).anyMatch(it -> it.contains("remember")));
+  }
+
+  private Path memoryOf(NodeId id) {
+    return MemoryFile.in(cluster.folder(id).resolve("membership"));
+  }
+
   @Test
   void aNodeThatIsCutOffDuringASecondLossFromOneCopyStopsOnceItHearsOfIt() throws IOException {
+    loseTwiceUnknownToTheCoordinator(Duration.ofSeconds(20));
+
+    cluster.heal();
+
+    awaitTheCoordinatorsStop();
+  }
+
+  @Test
+  void ifTheClockWentBackInBetweenTheStatusAsksForAThird() throws IOException {
+    loseTwiceUnknownToTheCoordinator(Duration.ofHours(-1));
+
+    cluster.heal();
+
+    eventually(
+        "the advice", () -> cluster.waits().stream().anyMatch(it -> it.contains("accept-loss")));
+    eventually(
+        "the loss is accepted",
+        () -> cluster.front().acceptLoss(Requester.INSIDE, 0, List.of(), PATIENCE_NANOS).join());
+    awaitTheCoordinatorsStop();
+    for (NodeId id : List.of(first, second)) {
+      eventually(id + " stops itself", () -> !cluster.node(id).failures.isEmpty());
+      cluster.stop(id);
+    }
+    CONTROLLERS.forEach(cluster::start);
+    cluster.start(COORDINATOR);
+    cluster.awaitJoined(COORDINATOR);
+    assertThat(cluster.change()).isPositive();
+  }
+
+  private void loseTwiceUnknownToTheCoordinator(Duration between) throws IOException {
     cluster.stopAll();
     for (NodeId id : List.of(first, second)) {
       LiveCluster.copy(cluster.folder(id), root.resolve("copy-of-" + id));
@@ -206,10 +268,10 @@ class DisksTest {
     }
     cluster.isolate(COORDINATOR);
     List.of(first, second).forEach(cluster::stop);
-    goOnFromCopies(noon.plusSeconds(20));
+    goOnFromCopies(noon.plus(between));
+  }
 
-    cluster.heal();
-
+  private void awaitTheCoordinatorsStop() {
     eventually("it stops itself", () -> !cluster.node(COORDINATOR).failures.isEmpty());
     assertThat(cluster.node(COORDINATOR).failures.peek())
         .hasMessageContaining("start the node again");

@@ -1,9 +1,12 @@
 package quillstone.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static javax.management.MBeanServerDelegate.DELEGATE_NAME;
+import static javax.management.MBeanServerNotification.UNREGISTRATION_NOTIFICATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -11,12 +14,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import javax.management.MBeanServer;
+import javax.management.NotificationListener;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -170,6 +176,54 @@ class FaultSweepTest {
       LiveCluster.eventually("an old entry is read", applying::get);
     }
 
+    try (var log = new LoneLog(folder)) {
+      assertThat(log.numbers()).isEqualTo(upTo(count));
+    }
+  }
+
+  @Test
+  void soDoesOneOfAnEntryThatIsCommittedOnlyOnceTheCloseHasBegun() throws Exception {
+    Path folder = root.resolve("committing");
+    int count = 30;
+    try (var log = new LoneLog(folder)) {
+      IntStream.range(0, count).forEach(number -> log.add(number, LARGE_ENTRY_BYTES));
+    }
+    var flushing = new CompletableFuture<Boolean>();
+    var closing = new CompletableFuture<Boolean>();
+    var applying = new CompletableFuture<Boolean>();
+    // The new leader's first entry commits all the old ones.
+    Predicate<String> heldUntilClosing =
+        _ ->
+            Thread.currentThread().getName().contains("LogWorker")
+                && flushing.complete(true)
+                && !closing.join();
+    Predicate<String> slowAndFailing =
+        _ -> {
+          if (!Thread.currentThread().getName().endsWith("StateMachineUpdater")) {
+            return false;
+          }
+          applying.complete(true);
+          LockSupport.parkNanos(MILLISECONDS.toNanos(SPELL_MILLIS));
+          return true;
+        };
+    // Ratis begins to close by taking its bean away.
+    NotificationListener holdClose =
+        (event, _) -> {
+          if (event.getType().equals(UNREGISTRATION_NOTIFICATION) && closing.complete(true)) {
+            LiveCluster.eventually("an old entry is read", applying::isDone);
+          }
+        };
+    MBeanServer beans = ManagementFactory.getPlatformMBeanServer();
+
+    try (var _ = new FailingFiles(folder, Call.FSYNC, heldUntilClosing);
+        var _ = new FailingFiles(folder, Call.READ, slowAndFailing);
+        var _ = new LoneLog(folder)) {
+      LiveCluster.eventually("the first entry is flushed", flushing::isDone);
+      beans.addNotificationListener(DELEGATE_NAME, holdClose, null, null);
+    }
+    beans.removeNotificationListener(DELEGATE_NAME, holdClose);
+
+    assertThat(applying).isDone();
     try (var log = new LoneLog(folder)) {
       assertThat(log.numbers()).isEqualTo(upTo(count));
     }

@@ -258,11 +258,13 @@ public final class Controller {
 
   private void answer(NodeId from, long number, boolean mayReuse, boolean lossAccepted) {
     replies.send(
-        from, new Reply.Inspection(number, packedStatus(mayReuse), loop.nanos(), lossAccepted));
+        from,
+        new Reply.Inspection(
+            number, packedStatus(mayReuse), loop.nanos(), lossAccepted, consensus.prospect()));
   }
 
   private void heard(NodeId from, Request.Heartbeat heartbeat) {
-    consensus.witness(from, heartbeat.memory());
+    consensus.witness(from, heartbeat.furthest());
     watchReplay();
     boolean leading = leads();
     Ledger ledger = publisher.ledger();
@@ -300,12 +302,13 @@ public final class Controller {
     if (inDoubt) {
       recovery.heard(heartbeat);
     }
-    if (leading
-        && ledger != null
+    if (ledger != null
         && inDoubt
-        && heartbeat.memory().position().era() < publisher.position().era()
+        && (!leading || heartbeat.memory().position().era() < publisher.position().era())
         && heartbeat.member().featureVersion() >= FeatureVersion.ANCESTRY) {
       // It gets no state yet, and must not take one from controllers that return with the lost log.
+      // And the leader may be a retired controller, which it does not call and which cannot call
+      // it.
       replies.send(from, referralBy(ledger));
     }
     if (leading && ledger != null) {

@@ -13,6 +13,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -30,6 +31,7 @@ import quillstone.control.ControlClient;
 import quillstone.control.ControllerChoice;
 import quillstone.control.Operator;
 import quillstone.control.state.Ledger;
+import quillstone.control.wire.Reply;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -257,6 +259,35 @@ class RandomLossesTest {
     cut.lift();
     unaware.lift();
     assertWhole();
+  }
+
+  /** Until a real node is referred to a retired controller, neither knows the other's address. */
+  @Test
+  void aFollowerRefersTheNodesToALeaderThatTheyNoLongerCall() {
+    NodeId follower = FIRST.getFirst();
+    List<NodeId> retired = SECOND.subList(0, 2);
+    int copy = copyOf(Stream.concat(Stream.of(follower), retired.stream()).toList());
+    copyOf(FIRST);
+    keepAway(List.of(follower));
+    lose(copy, /* leavesBehind= */ false);
+    var unaware = new HashSet<>(cluster.shape().withRole(Role.DATA));
+    script.fabric.watch(
+        sent -> {
+          if (sent.from().equals(follower) && sent.message() instanceof Reply.Referral) {
+            unaware.remove(sent.to());
+          }
+        });
+    var _ =
+        script.fabric.drop(
+            sent ->
+                (retired.contains(sent.from()) && unaware.contains(sent.to()))
+                    || (unaware.contains(sent.from()) && retired.contains(sent.to())));
+    runFor(SECONDS);
+
+    bringBack(List.of(follower));
+
+    until(() -> hasJoined(X));
+    assertThat(control(X).controllers()).containsAll(retired);
   }
 
   @Test

@@ -2,6 +2,7 @@ package quillstone.control.admission;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
+import quillstone.control.log.Prospect;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -41,6 +43,9 @@ import quillstone.model.runtime.Network;
  * <p>A controller that is only cut off sees just what one sees whose peers are lost. So it advises
  * and accepts a loss only with a majority at hand, of which none has a leader or hears the rest.
  * That withholds no remedy, since a minority could not go on in any case.
+ *
+ * <p>An accepted loss goes on from one {@link Basis}, and is bound to that log's voters. If it
+ * could pass to others by itself, two sets might both go on.
  *
  * <p>A node that remembers a later era shows that an operator has had other controllers go on
  * without this log. Its admission then ends, however long it has served.
@@ -73,6 +78,11 @@ public final class Readmission {
   private record Heard(
       Position end, List<NodeId> voters, ReadmissionMessage.Answer latest, long round) {}
 
+  /** A log that the controllers could go on from: it is not empty, and its holder may lead. */
+  private record Basis(Position end, List<NodeId> voters) {}
+
+  private record Suspension(Floor floor, Position logEnd) {}
+
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**
@@ -85,6 +95,7 @@ public final class Readmission {
   private static final int ROUNDS_OF_SILENCE = 40;
 
   private static final int MAX_CLUSTERS = 16;
+  private static final Comparator<Basis> BY_END = Comparator.comparing(Basis::end);
 
   private final Loop loop;
   private final NodeId self;
@@ -122,9 +133,16 @@ public final class Readmission {
   private Supplier<@Nullable Log> log = () -> null;
   private long nonce;
   private long round;
+  private long asks;
   private long othersCluster;
   private long othersTerm;
-  private boolean lossAccepted;
+
+  /** Null unless a loss has been accepted in this life. */
+  private @Nullable Basis accepted;
+
+  /** Null unless the log is being opened with other voters. */
+  private @Nullable Suspension suspended;
+
   private @Nullable Floor promised;
 
   /** What the last life had promised when it stopped, if its keeper has told this one. */
@@ -164,7 +182,8 @@ public final class Readmission {
     log = () -> null;
     floor = null;
     admitted = false;
-    lossAccepted = false;
+    accepted = null;
+    suspended = null;
     farewell = null;
     heard.clear();
     askers.clear();
@@ -177,6 +196,22 @@ public final class Readmission {
       timer.cancel();
     }
     ask();
+  }
+
+  /**
+   * As {@link #restart}, for a log that has closed only to open with other voters. What was heard,
+   * and an accepted loss, still hold if the log comes back whole.
+   */
+  public void reopen(Floor ofClosedLog) {
+    Floor before = floor;
+    if (admitted || before == null) {
+      restart(ofClosedLog);
+      return;
+    }
+    var kept = new Floor(Math.max(before.term(), ofClosedLog.term()), before.end());
+    suspended = new Suspension(kept, ofClosedLog.end());
+    log = () -> null;
+    floor = null;
   }
 
   /**
@@ -198,8 +233,16 @@ public final class Readmission {
 
   /** The supplier gives null once the log has closed. */
   public void opened(Supplier<@Nullable Log> opened) {
-    log = opened;
     Log own = opened.get();
+    if (suspended != null) {
+      if (own != null && own.end().reaches(suspended.logEnd)) {
+        floor = suspended.floor;
+      } else {
+        restart(null);
+      }
+    }
+    suspended = null;
+    log = opened;
     if (promised != null && own != null && own.end().reaches(promised.end())) {
       floor = promised;
       admitted = true;
@@ -265,7 +308,7 @@ public final class Readmission {
    */
   private void standDown() {
     admitted = false;
-    lossAccepted = false;
+    accepted = null;
     heard.clear();
     nonce = loop.random().nextLong();
     if (timer != null) {
@@ -277,18 +320,45 @@ public final class Readmission {
   /** Goes on from the best log among those that answer, in a new era. It needs one such log. */
   public void acceptLoss(long clockMillis) {
     Log own = log.get();
-    if (own == null || admitted || lossAccepted || !isStranded(own) || doubtOfLoss() != null) {
+    if (own == null || admitted || isGoingOn(own) || !isStranded(own) || doubtOfLoss() != null) {
       return;
     }
-    lossAccepted = true;
+    Basis best = basesAtHand(own).max(BY_END).orElseThrow();
+    if (!best.end.reaches(own.end())) {
+      // It cannot lead with this log, which the next leader will have it set aside.
+      return;
+    }
+    accepted = best;
     others.stream().filter(other -> !isAtHand(heard.get(other))).forEach(writtenOff::add);
-    long term = Math.max(Math.max(othersTerm, own.term()), rememberedEnd(own).term());
-    floor = new Floor(Position.nextEra(term, clockMillis), bestEndAtHand(own));
+    long term = Math.max(Math.max(othersTerm, termOf(own)), rememberedEnd(own).term());
+    floor = new Floor(Position.nextEra(term, clockMillis), best.end);
     reconsider();
   }
 
   public boolean hasAcceptedLoss() {
-    return lossAccepted;
+    return accepted != null;
+  }
+
+  /** Whether a loss has been accepted, and a log of the same voters is still at hand. */
+  private boolean isGoingOn(Log own) {
+    return basesOfAcceptedVoters(own).findAny().isPresent();
+  }
+
+  private Stream<Basis> basesOfAcceptedVoters(Log own) {
+    return basesAtHand(own).filter(it -> accepted != null && it.voters.equals(accepted.voters));
+  }
+
+  private long termOf(Log own) {
+    Floor known = floor;
+    return Math.max(own.term(), known == null ? 0 : known.term());
+  }
+
+  public Prospect prospect() {
+    Log own = log.get();
+    Floor known = floor;
+    return own == null || known == null
+        ? new Prospect(voters, own == null ? Position.START : own.end(), null)
+        : new Prospect(admitted ? orConfigured(own.voters()) : voters, own.end(), known.end());
   }
 
   /** Checks whether the log has caught up. */
@@ -297,27 +367,32 @@ public final class Readmission {
     if (own == null) {
       return;
     }
-    goByBestLog(own);
+    accepted = basesOfAcceptedVoters(own).max(BY_END).orElse(accepted);
+    goBy(accepted != null ? accepted.voters : votersOfBestLog(own));
     Floor before = floor;
     if (before != null || hasHeardEnough(own)) {
       // Only terms from before the restart matter, so the first floor's term stands.
       long term = before != null ? before.term() : Math.max(othersTerm, own.term());
-      Position end = lossAccepted ? bestEndAtHand(own) : bestEnd(own).max(rememberedEnd(own));
+      Position end = accepted != null ? accepted.end : bestEnd(own).max(rememberedEnd(own));
       floor = new Floor(term, end);
       admitted = own.end().reaches(end);
     }
   }
 
-  private void goByBestLog(Log own) {
+  private List<NodeId> votersOfBestLog(Log own) {
     Position end = own.end();
-    List<NodeId> best = own.voters().isEmpty() ? configured : own.voters();
+    List<NodeId> best = orConfigured(own.voters());
     for (Heard answer : heard.values()) {
       if (!end.reaches(answer.end) && !answer.voters.isEmpty()) {
         end = answer.end;
         best = answer.voters;
       }
     }
-    goBy(best);
+    return best;
+  }
+
+  private List<NodeId> orConfigured(List<NodeId> ofLog) {
+    return ofLog.isEmpty() ? configured : ofLog;
   }
 
   private void goBy(List<NodeId> latest) {
@@ -341,16 +416,16 @@ public final class Readmission {
 
   private String whyWaiting(Log own) {
     Position atHand = bestEndAtHand(own);
-    Position needed = rememberedEnd(own);
     List<NodeId> awaited = awaited(atHand);
+    Position needed = awaited.isEmpty() ? rememberedEnd(own).max(bestEnd(own)) : rememberedEnd(own);
     if (atHand.equals(Position.START) && !atHand.reaches(needed)) {
       return describeLack(needed) + ": restore the folder of one of them";
     }
     if (atHand.equals(Position.START) && !awaited.isEmpty()) {
       return " waits to hear from " + awaited;
     }
-    if (lossAccepted || !isStranded(own) || (awaited.isEmpty() && majorityWorks())) {
-      return " is catching up";
+    if (isGoingOn(own) || !isStranded(own) || (awaited.isEmpty() && majorityWorks())) {
+      return describeCatchingUp();
     }
     String doubt = doubtOfLoss();
     String silence =
@@ -367,6 +442,24 @@ public final class Readmission {
         : describeLack(needed) + ": bring back one that has it, or run `override accept-loss`";
   }
 
+  private String describeCatchingUp() {
+    Floor known = floor;
+    List<NodeId> holders =
+        others.stream()
+            .filter(other -> known != null && holds(heard.get(other), known.end()))
+            .toList();
+    return holders.isEmpty()
+            || majorityWorks()
+            || holders.stream().map(heard::get).anyMatch(answer -> answer.latest.admitted())
+        ? " is catching up"
+        : " waits for %s, which has the best log but does not vote: start all of %s and mend their links, or else run `override accept-loss`"
+            .formatted(holders, voters);
+  }
+
+  private boolean holds(@Nullable Heard answer, Position end) {
+    return answer != null && isAtHand(answer) && answer.end.reaches(end);
+  }
+
   private static String describeLack(Position needed) {
     return " does not vote: nodes remember %s, which no controller that answers it has"
         .formatted(needed);
@@ -376,7 +469,7 @@ public final class Readmission {
   private boolean isStranded(Log own) {
     Position atHand = bestEndAtHand(own);
     return !atHand.equals(Position.START)
-        && !(atHand.reaches(rememberedEnd(own)) && awaited(atHand).isEmpty());
+        && !(atHand.reaches(rememberedEnd(own).max(bestEnd(own))) && awaited(atHand).isEmpty());
   }
 
   /**
@@ -434,19 +527,22 @@ public final class Readmission {
   }
 
   private void ask() {
-    round++;
-    if (round % ROUNDS_OF_SILENCE == 0) {
+    // No answer is noted while the log is closed, so none may grow stale then.
+    round += suspended == null ? 1 : 0;
+    if (++asks % ROUNDS_OF_SILENCE == 0) {
       holders.clear();
     }
     reconsider();
     if (!admitted) {
       Log own = log.get();
-      boolean isSpare =
-          floor != null && own != null && !voters.contains(self) && !own.voters().contains(self);
-      if (!isSpare) {
+      boolean isSpare = floor != null && own != null && !voters.contains(self);
+      // A retired controller's log is the best again if the others' are lost, so it keeps in touch.
+      boolean isRetired = own != null && own.voters().contains(self);
+      if (!isSpare || (isRetired && asks % (ROUNDS_OF_SILENCE / 4) == 0)) {
         var asked = new LinkedHashSet<>(others);
         asked.addAll(suggested);
         asked.addAll(askers);
+        answersAtHand().forEach(answer -> asked.addAll(answer.hears()));
         withoutSelf(asked).forEach(node -> port.send(node, new ReadmissionMessage.Question(nonce)));
       }
       timer = loop.schedule(ROUND_NANOS, this::ask);
@@ -473,15 +569,13 @@ public final class Readmission {
         if (admitted && !own.voters().isEmpty()) {
           goBy(own.voters());
         }
-        Floor known = floor;
-        long term = Math.max(own.term(), known == null ? 0 : known.term());
         Farewells.Word word = farewells.answer(from, asked, own);
         port.send(
             from,
             new ReadmissionMessage.Answer(
                 asked,
                 own.cluster(),
-                term,
+                termOf(own),
                 own.end(),
                 admitted,
                 List.copyOf(writtenOff),
@@ -558,10 +652,23 @@ public final class Readmission {
   }
 
   private Position bestEndAtHand(Log own) {
-    return heard.values().stream()
-        .filter(this::isAtHand)
-        .map(Heard::end)
-        .reduce(own.end(), Position::max);
+    return basesAtHand(own).map(Basis::end).reduce(Position.START, Position::max);
+  }
+
+  /** A newcomer may have copied a log that does not name it yet, and cannot lead with that. */
+  private Stream<Basis> basesAtHand(Log own) {
+    var logs = new TreeMap<NodeId, Basis>();
+    logs.put(self, new Basis(own.end(), orConfigured(own.voters())));
+    heard.forEach(
+        (holder, answer) -> {
+          if (isAtHand(answer)) {
+            logs.put(holder, new Basis(answer.end, orConfigured(answer.voters)));
+          }
+        });
+    return logs.entrySet().stream()
+        .filter(held -> held.getValue().voters.contains(held.getKey()))
+        .map(Map.Entry::getValue)
+        .filter(basis -> !basis.end.equals(Position.START));
   }
 
   private Position rememberedEnd(Log own) {

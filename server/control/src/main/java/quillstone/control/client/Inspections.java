@@ -117,8 +117,8 @@ public final class Inspections {
   }
 
   /**
-   * Goes only to the controllers that answer now, and is void if one reads it much later. Gives
-   * whether any goes on without what it waited for.
+   * Gives whether any controller goes on without what it waited for. Fails if those that do cannot
+   * elect a leader.
    */
   public void acceptLoss(
       Requester requester,
@@ -126,33 +126,17 @@ public final class Inspections {
       List<NodeId> without,
       CompletableFuture<Boolean> result,
       long timeoutNanos) {
-    var looked = new CompletableFuture<ClusterStatus>();
-    Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
-    loop.when(
-        looked.thenCompose(status -> Presence.confirm(requester, status)),
-        _ -> {
-          long number = link.nextNumber();
-          var orders = new LinkedHashMap<NodeId, Request>();
-          look.answers.forEach(
-              (node, answer) ->
-                  orders.put(
-                      node,
-                      new Request.AcceptLoss(number, answer.stampNanos(), clockMillis, without)));
-          if (link.controllers().stream().anyMatch(orders::containsKey)) {
-            // An earlier set may be up as well, and the two must not both go on.
-            orders.keySet().retainAll(link.controllers());
-          }
-          var order =
-              new Pending(number, orders, Awaited.ALL, new TreeMap<>(), new CompletableFuture<>());
-          loop.when(
-              order.result,
-              _ ->
-                  result.complete(
-                      order.answers.values().stream().anyMatch(Reply.Inspection::lossAccepted)),
-              result::completeExceptionally);
-          start(order, timeoutNanos);
-        },
-        result::completeExceptionally);
+    new LossOrder(loop, link, this, requester, clockMillis, without, result, timeoutNanos)
+        .attempt();
+  }
+
+  /** Gives the answers once all have come, or the silent have had their time. */
+  CompletableFuture<SortedMap<NodeId, Reply.Inspection>> askAll(
+      long number, Map<NodeId, Request> questions, long timeoutNanos) {
+    var asked =
+        new Pending(number, questions, Awaited.ALL, new TreeMap<>(), new CompletableFuture<>());
+    start(asked, timeoutNanos);
+    return asked.result.thenApply(_ -> asked.answers);
   }
 
   public void answered(NodeId from, Reply.Inspection reply) {

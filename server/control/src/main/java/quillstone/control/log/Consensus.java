@@ -84,6 +84,11 @@ public interface Consensus {
     return List.of();
   }
 
+  /** Null if it has a leader. */
+  default @Nullable Prospect prospect() {
+    return null;
+  }
+
   /**
    * Takes the operator's word that what this controller waits for is lost for good, unless it can
    * see that nothing is. Gives whether it goes on without that.

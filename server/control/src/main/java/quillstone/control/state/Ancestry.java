@@ -21,7 +21,12 @@ import quillstone.model.wire.Added;
  * @param basis the last that was taken
  * @param formerBases the last that was taken of each other branch
  */
-public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis basis, @Added(1) List<Basis> formerBases) {
+public record Ancestry(
+    long branch,
+    long firstView,
+    List<Stamp> covered,
+    Basis basis,
+    @Added(1) List<Basis> formerBases) {
   /** Every node is sent them. A state of a branch that has dropped out is judged again. */
   private static final int MAX_BRANCHES = 16;
 
@@ -38,7 +43,8 @@ public record Ancestry(long branch, long firstView, List<Stamp> covered, Basis b
   public static Ancestry beginning(
       long branch, long firstView, Basis basis, @Nullable Ancestry earlier) {
     List<Basis> former = earlier == null ? List.of() : earlier.basesBefore(basis);
-    return new Ancestry(branch, firstView, List.of(), basis, former).covering(basis.stamp(), earlier);
+    return new Ancestry(branch, firstView, List.of(), basis, former)
+        .covering(basis.stamp(), earlier);
   }
 
   public static long branchOf(@Nullable Ancestry ancestry) {

@@ -3,6 +3,7 @@ package quillstone.control.wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
+import quillstone.control.log.Prospect;
 import quillstone.control.log.Standing;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Delta;
@@ -45,10 +46,15 @@ public sealed interface Reply {
    *
    * @param stampNanos the controller's own clock, for {@link Request.AcceptLoss}
    * @param lossAccepted whether this answers such a request, and the controller has taken it
+   * @param prospect null if it has a leader
    */
   @Tag(4)
   record Inspection(
-      long number, PackedStatus status, @Added(1) long stampNanos, @Added(2) boolean lossAccepted)
+      long number,
+      PackedStatus status,
+      @Added(1) long stampNanos,
+      @Added(2) boolean lossAccepted,
+      @Added(3) @Nullable Prospect prospect)
       implements Reply {}
 
   /** The leader's word that the node's disk is from another cluster. */

@@ -50,7 +50,14 @@ public sealed interface Request {
       @Added(3) long heapBytes,
       @Added(10) KeptState.@Nullable Stamp kept,
       @Added(11) @Nullable Vitals vitals)
-      implements Request {}
+      implements Request {
+    /** A node stores a change of the catalog at once, and its memory only now and then. */
+    public Memory furthest() {
+      return kept == null
+          ? memory
+          : new Memory(memory.cluster(), memory.position().max(kept.position()));
+    }
+  }
 
   /** Asks how far the log may be committed. */
   @Tag(2)

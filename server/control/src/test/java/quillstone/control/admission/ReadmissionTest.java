@@ -26,6 +26,8 @@ class ReadmissionTest {
   private static final Log EMPTY = new Log(0, 0, Position.START);
   private static final Log OLD = new Log(CLUSTER, 2, new Position(2, 10));
   private static final Log CURRENT = new Log(CLUSTER, 4, new Position(3, 20));
+  private static final Log RETIRED =
+      new Log(CLUSTER, 4, CURRENT.end(), List.of(node(1), node(2), node(3), node(4)));
 
   private final World world = new World(1);
   private final Map<Integer, Log> logs = new HashMap<>();
@@ -184,6 +186,83 @@ class ReadmissionTest {
     rolledBack.acceptLoss(0);
     assertThat(rolledBack.floor()).isEqualTo(new Floor(Position.nextEra(4), OLD.end()));
     assertThat(rolledBack.admitted()).isTrue();
+  }
+
+  @Test
+  void theyNameARetiredControllerWhoseLogTheyWaitFor() {
+    List<Readmission> kept = acceptALossBesideARetiredController(OLD);
+
+    assertThat(kept.getFirst().waits()).singleElement().asString().contains("[n4]", "accept-loss");
+  }
+
+  @Test
+  void anAcceptedLossPassesToOtherVotersOnlyWhenItIsAcceptedAgain() {
+    List<Readmission> kept = acceptALossBesideARetiredController(OLD);
+
+    world.machine(node(4)).crash();
+    settle();
+
+    assertThat(kept).noneMatch(Readmission::admitted);
+    assertThat(kept.getFirst().waits()).singleElement().asString().contains("accept-loss");
+    kept.forEach(each -> each.acceptLoss(0));
+    assertThat(kept).allMatch(each -> each.voters().equals(controllers));
+    assertThat(kept.get(1).admitted()).isTrue();
+  }
+
+  @Test
+  void norDoesItPassToAnEmptyLog() {
+    List<Readmission> kept = acceptALossBesideARetiredController(EMPTY);
+
+    world.machine(node(4)).crash();
+    settle();
+
+    assertThat(kept).noneMatch(each -> each.floor().allowsVote(Long.MAX_VALUE, Position.START));
+    assertThat(kept.getFirst().waits()).singleElement().asString().contains("restore");
+  }
+
+  @Test
+  void itOutlastsTheOpeningOfTheLogWithOtherVoters() {
+    Readmission own = acceptALossBesideARetiredController(OLD).getFirst();
+    Floor before = own.floor();
+
+    own.reopen(new Floor(0, Position.START));
+    settle();
+    own.opened(() -> EMPTY);
+
+    assertThat(own.floor()).isEqualTo(before);
+    assertThat(own.hasAcceptedLoss()).isTrue();
+  }
+
+  @Test
+  void aLogThatDoesNotNameItsHolderIsGivenUpWithTheLoss() {
+    List<Readmission> kept = List.of(start(1, EMPTY), start(2, OLD), start(3, EMPTY));
+    start(4, new Log(CLUSTER, 4, CURRENT.end(), controllers));
+    settle();
+    assertThat(kept.get(1).waits()).singleElement().asString().contains("accept-loss");
+
+    kept.forEach(each -> each.acceptLoss(0));
+
+    assertThat(kept).allMatch(each -> each.floor().end().equals(OLD.end()));
+  }
+
+  @Test
+  void oneThatRestartsAsksARetiredControllerThatOnlyTheOthersKnowOf() {
+    List.of(1, 2, 3).forEach(number -> start(number, OLD));
+    start(4, RETIRED);
+    settle();
+
+    assertThat(restart(1).voters()).isEqualTo(RETIRED.voters());
+  }
+
+  private List<Readmission> acceptALossBesideARetiredController(Log ofSecond) {
+    List<Readmission> all =
+        List.of(start(1, EMPTY), start(2, ofSecond), start(3, EMPTY), start(4, RETIRED));
+    all.forEach(each -> each.witness(node(9), new Memory(CLUSTER, new Position(4, 30))));
+    settle();
+    List<Readmission> kept = all.subList(0, 3);
+    kept.forEach(each -> each.acceptLoss(0));
+    assertThat(kept).allMatch(Readmission::hasAcceptedLoss);
+    return kept;
   }
 
   @Test

@@ -7,11 +7,15 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.control.ControlSettings;
+import quillstone.control.log.Position;
+import quillstone.control.log.Prospect;
 import quillstone.control.status.Advice;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
@@ -22,6 +26,7 @@ import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.document.Requester;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
 
@@ -31,8 +36,11 @@ import quillstone.testkit.world.World;
  */
 class InspectionsTest {
   private static final List<NodeId> CONTROLLERS = List.of(node(1), node(2), node(3));
+  private static final List<NodeId> WITH_A_RETIRED_ONE =
+      List.of(node(1), node(2), node(3), node(4));
 
   private final World world = new World(1);
+  private final Set<NodeId> told = new TreeSet<>();
   private List<NodeId> remembered = List.of();
 
   @Test
@@ -49,6 +57,30 @@ class InspectionsTest {
     world.machine(node(3)).pauseFor(300 * MILLIS);
 
     assertThat(health()).containsExactly(HealthProblem.yellow("n3 does not vote"));
+  }
+
+  @Test
+  void aLossIsAlsoAcceptedAtARetiredControllerWhoseLogTheOthersGoBy() {
+    List.of(1, 2, 3, 4).forEach(controller -> awaitLoss(controller, WITH_A_RETIRED_ONE));
+
+    assertThat(acceptLoss()).isCompletedWithValue(true);
+    assertThat(told).containsExactlyElementsOf(WITH_A_RETIRED_ONE);
+  }
+
+  @Test
+  void butNotWhileTheyDisagreeOnTheVoters() {
+    awaitLoss(1, CONTROLLERS);
+    List.of(2, 3, 4).forEach(controller -> awaitLoss(controller, WITH_A_RETIRED_ONE));
+
+    assertThat(acceptLoss()).isCompletedExceptionally();
+    assertThat(told).containsExactlyElementsOf(CONTROLLERS);
+  }
+
+  @Test
+  void theOrderFailsAndNamesTheHolderOfTheBestLogIfItDoesNotReachIt() {
+    List.of(1, 2, 3).forEach(controller -> awaitLoss(controller, WITH_A_RETIRED_ONE));
+
+    assertThat(acceptLoss().exceptionNow()).hasMessageContaining("[n4] did not take the order");
   }
 
   @Test
@@ -147,6 +179,40 @@ class InspectionsTest {
             alive ? List.of() : List.of(advice)));
   }
 
+  /** Controller 4 has the best log, and each votes for that once it has been told to. */
+  private void awaitLoss(int controller, List<NodeId> voters) {
+    var status =
+        PackedStatus.of(new ClusterStatus(null, List.of(), List.of(), List.of()), List.of());
+    var best = new Position(1, 20);
+    Position end = controller == 4 ? best : Position.START;
+    Boot boot = world.machine(node(controller)).start();
+    var replies = boot.network().port(Reply.PROTOCOL);
+    boot.network()
+        .listen(
+            Request.PROTOCOL,
+            boot.loop(),
+            (from, asked) -> {
+              if (asked instanceof Request.AcceptLoss order) {
+                told.add(node(controller));
+                var prospect = new Prospect(voters, end, best);
+                replies.send(from, new Reply.Inspection(order.number(), status, 1, true, prospect));
+              } else if (asked instanceof Request.Inspect look) {
+                var prospect = new Prospect(voters, end, null);
+                replies.send(from, new Reply.Inspection(look.number(), status, 1, false, prospect));
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> acceptLoss() {
+    var result = new CompletableFuture<Boolean>();
+    this.<Boolean>inspect(
+        (asker, ended) -> {
+          asker.acceptLoss(Requester.INSIDE, 0, List.of(), result, 5 * SECONDS);
+          var _ = result.whenComplete((_, _) -> ended.complete(true));
+        });
+    return result;
+  }
+
   private Inspections.Grounds grounds() {
     return inspect((asker, result) -> asker.beginForOverride(result, 5 * SECONDS));
   }
@@ -196,6 +262,7 @@ class InspectionsTest {
             (from, asked) ->
                 replies.send(
                     from,
-                    new Reply.Inspection(((Request.Inspect) asked).number(), status, 1, false)));
+                    new Reply.Inspection(
+                        ((Request.Inspect) asked).number(), status, 1, false, null)));
   }
 }

@@ -47,7 +47,8 @@ class LateCatalogsTest {
   }
 
   private static CollectionEntry opening(String name, int id) {
-    return CollectionEntry.opening(new CollectionSpec(name, 1, Mapping.DEFAULT).startingAt(id), id, 0);
+    return CollectionEntry.opening(
+        new CollectionSpec(name, 1, Mapping.DEFAULT).startingAt(id), id, 0);
   }
 
   private static Definitions of(CollectionEntry... entries) {

@@ -121,7 +121,10 @@ public final class CatalogDriver {
     emptiedOnAdvice += damage().wiped() - before;
   }
 
-  /** Whether anything has happened after which a stored catalog may conflict with the cluster's: damage, or a change on each side of a loss, of which the first was never acknowledged. */
+  /**
+   * Whether anything has happened after which a stored catalog may conflict with the cluster's:
+   * damage, or a change on each side of a loss, of which the first was never acknowledged.
+   */
   public boolean mayConflict() {
     return changedSinceThen || damage().excuses(new Damage(0, 0, 0));
   }
