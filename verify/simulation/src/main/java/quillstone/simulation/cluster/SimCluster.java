@@ -49,6 +49,7 @@ public final class SimCluster {
   private final List<BiPredicate<NodeId, NodeId>> severed = new ArrayList<>();
   private final List<NodeId> destroyed = new ArrayList<>();
   private final Set<NodeId> refusedCatalogs = new TreeSet<>();
+  private final Set<NodeId> everRegistered = new TreeSet<>();
   private final boolean restoring;
   private Consumer<SimNode> onServing = _ -> {};
   private Consumer<Change> onStored = _ -> {};
@@ -201,6 +202,19 @@ public final class SimCluster {
     world.after(300 * MILLIS, () -> start(id));
   }
 
+  /** Whether the controllers have never registered it, and so could not wait for its upgrade. */
+  boolean isStranger(NodeId id) {
+    Ledger ledger = register.ledger();
+    return ledger != null && !ledger.roster().containsKey(id) && !everRegistered.contains(id);
+  }
+
+  /** The node exits, since its release is too old, and an operator starts this one in its place. */
+  void upgrade(NodeId id) {
+    upgradeAtRestart();
+    world.after(0, () -> world.machine(id).crash());
+    world.after(300 * MILLIS, () -> start(id));
+  }
+
   public boolean wasRefusedForItsCatalog(NodeId id) {
     return refusedCatalogs.contains(id);
   }
@@ -231,6 +245,7 @@ public final class SimCluster {
       }
     }
     committed = ledger.groups();
+    everRegistered.addAll(ledger.roster().keySet());
     oracle.setAwaitingCopies(
         ShardSet.unionOf(
             committed.list().stream().filter(g -> g.versionedEpoch() != g.epoch()).toList(),

@@ -124,10 +124,14 @@ public final class SimNode {
         control.joined(),
         _ -> serve(),
         refusal -> {
-          if (!String.valueOf(refusal.getMessage()).contains("accept-loss --without")) {
+          String why = String.valueOf(refusal.getMessage());
+          if (why.contains("accept-loss --without")) {
+            cluster.refuseCatalogOf(member.id());
+          } else if (why.contains("upgrade it") && cluster.isStranger(member.id())) {
+            cluster.upgrade(member.id());
+          } else {
             throw new IllegalStateException(member.id() + " could not join", refusal);
           }
-          cluster.refuseCatalogOf(member.id());
         });
   }
 
