@@ -47,3 +47,14 @@ A 500 is left for a creation and a write with `if_seq_no`, for a put whose id an
 **Tests.** `OvertakenWritesTest`, and `OverlappingWritesTest.aPutThatADeleteOvertakesIsAnsweredWithAReplicaPaused`.
 
 **Still open.** Plain puts and deletes are now [always acknowledged](../routed-order.md). A write with an external version or a condition can still get that 500, and so can a put whose id another routing has taken meanwhile. `OverlappingWritesTest.andIsToldThatItWasRefused` shows the last, and is expected to fail.
+
+## Writes that were never overtaken
+
+Five fresh seeds gave this 500 with one bad node ([the campaign](../runs/simulation.md#fresh-seeds-at-84943d6a5)). In two, a majority had confirmed the write before any later ballot, and only its mark was missing when the view ended. Asked again, a replica doubted it, since a later ballot's look-up was under way just then.
+
+- For a write with a ballot, the replica knew that it had stored it first, but only in that write's own contest. The routed contest now goes by the same moment.
+- A replica keeps nothing of a plain write. So its coordinator now remembers a majority's confirmation (`StoreRound.Item.confirmers`), which stands if two unbroken replicas vouch for it.
+
+`InterruptedWritesTest.oneThatAMajorityHadConfirmedIsAcknowledgedAmidWritesOfAnotherRouting` shows both.
+
+A write that was really passed over, and that the later writes forbid, has no better answer. A 200 fits no order. A 409 promises that nothing was written, and a search of the replica that has it may have shown it. One that they allow could be made again, if it knew that none of them built on it. That needs each version's predecessor, which nothing records.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Condition;
@@ -82,7 +83,16 @@ final class Claimant {
   /** The replicas that have stored its latest version, and named no rival. */
   private final List<NodeId> witnesses = new ArrayList<>();
 
+  /** The replicas that were asked to clear its latest version. No other can know of its rivals. */
+  private List<NodeId> asked = List.of();
+
   private Credit credit = Credit.UNCONFIRMED;
+
+  /** Whether its latest version is known to have met another write, and not only presumed to. */
+  private boolean metAnother;
+
+  /** Whether it is being sent once more, though it is decided, to hear what the replicas recall. */
+  private boolean inquiring;
 
   Claimant(Quorums quorums, Operation operation, Write write) {
     this.quorums = quorums;
@@ -177,9 +187,11 @@ final class Claimant {
   }
 
   /** Notes that it is about to be stored as what follows that head. */
-  void follow(Head read) {
+  void follow(Head read, Group group) {
+    asked = group.members();
     versions++;
     witnesses.clear();
+    metAnother = false;
     changes = !leaves.equals(Occupant.of(read));
     mayComeLast = operation.outranksLater(read);
     credit = heedsRivals(read) ? Credit.UNCONFIRMED : Credit.EARNED;
@@ -236,14 +248,17 @@ final class Claimant {
     }
     int denials = 0;
     for (NodeId node : unbroken) {
-      denials += witnesses.contains(node) || !namesRival(overtaken.get(node)) ? 1 : 0;
+      boolean wouldKnow = witnesses.size() >= MAJORITY || asked.contains(node);
+      denials +=
+          witnesses.contains(node) || (wouldKnow && !namesRival(overtaken.get(node))) ? 1 : 0;
     }
     List<Overtaken> reports = List.copyOf(overtaken.values());
     mayComeLast &= reports.stream().noneMatch(Overtaken::covered);
-    if (present >= MAJORITY || (witnesses.size() >= MAJORITY && denials >= MAJORITY)) {
+    metAnother |= reports.stream().anyMatch(Overtaken::showsAnotherWrite);
+    if (present >= MAJORITY || (awaitsDenials() && denials >= MAJORITY)) {
       credit = settled ? Credit.EARNED : Credit.UNCONFIRMED;
     } else if (reports.stream().noneMatch(Overtaken::hasRival)) {
-      credit = Credit.UNCONFIRMED;
+      credit = inquiring ? Credit.UNKNOWN : Credit.UNCONFIRMED;
     } else {
       boolean taken = isRivalSent(reports) && reports.stream().noneMatch(Overtaken::displaced);
       credit = taken ? Credit.TAKEN : Credit.UNKNOWN;
@@ -254,14 +269,34 @@ final class Claimant {
     return report != null && report.hasRival();
   }
 
-  /** Whether it has the word of two, which has yet to be shown to stand. */
-  boolean hasUnprovenWitnesses() {
-    return credit != Credit.EARNED && witnesses.size() >= MAJORITY;
+  /** Whether two unbroken replicas that deny any rival would give it the credit. */
+  boolean awaitsDenials() {
+    return credit != Credit.EARNED && (inquiring || witnesses.size() >= MAJORITY);
+  }
+
+  /**
+   * Whether the replicas must yet be asked, now that it has been found decided. Its rank may have
+   * put it on top of a rival that it never read, and which no version shows any more.
+   */
+  boolean beginsToInquire() {
+    boolean begins = !inquiring && mayComeLast && credit == Credit.UNCONFIRMED;
+    inquiring |= begins;
+    return begins;
+  }
+
+  /** Notes that a reader's ballot has found it on top. Any rival is then overtaken in its turn. */
+  void regainCredit() {
+    credit = Credit.EARNED;
+  }
+
+  void noteAnotherWrite() {
+    metAnother = true;
   }
 
   /** Notes that it has been replaced, by writes that may not have read it. */
   void replacedBy(Head later) {
     mayComeLast = false;
+    metAnother = true;
     if (changes && credit == Credit.UNCONFIRMED && !later.version().takenDown()) {
       credit = leaves.equals(Occupant.of(later)) ? Credit.TAKEN : Credit.UNKNOWN;
     }
@@ -275,7 +310,7 @@ final class Claimant {
   /**
    * Whether the write, which is stored, may be acknowledged. In doubt it says that it changed
    * nothing, as one may that came before its rivals. That is no answer for one which demands an
-   * occupant, or which its rank may have left on top of them.
+   * occupant, which its rank may have left on top of them, or which may have had none.
    */
   boolean hasAnswer() {
     boolean demandsOccupant =
@@ -284,7 +319,7 @@ final class Claimant {
     return switch (credit) {
       case EARNED, UNCONFIRMED -> true;
       case TAKEN -> !demandsOccupant;
-      case UNKNOWN -> !demandsOccupant && leaves.routing() == null && !mayComeLast;
+      case UNKNOWN -> !demandsOccupant && leaves.routing() == null && !mayComeLast && metAnother;
     };
   }
 
@@ -309,7 +344,11 @@ final class Claimant {
         || operation.deadline().hasSpent(AGAIN_BY)) {
       return false;
     }
-    boolean mayBeginAfresh = !write.isExclusive() && versions == 1;
+    if (credit == Credit.UNKNOWN && !metAnother && !mayComeLast && !write.isExclusive()) {
+      operation.proposer(quorums).lookAsReader();
+      return true;
+    }
+    boolean mayBeginAfresh = !write.isExclusive() && versions == 1 && !inquiring;
     if (mayBeginAfresh && isVoid(item, reports, view)) {
       versions = 0;
       doubts = 0;

@@ -228,6 +228,11 @@ final class Operation {
     }
   }
 
+  /** Has a claimant that had ended judge its answer after all. */
+  void resumeClaiming(Claimant ended) {
+    claimant = ended;
+  }
+
   boolean needsProposerFor(Reading reading) {
     return hasProposer() || (last.write == null && !reading.isUnrivalled());
   }
@@ -267,10 +272,10 @@ final class Operation {
   }
 
   /** Notes that the write is about to be stored, as what follows that head. */
-  void noteFollows(Head read) {
+  void noteFollows(Head read, Group group) {
     lastResort = null;
     if (claimant != null) {
-      claimant.follow(read);
+      claimant.follow(read, group);
     }
   }
 
@@ -443,11 +448,6 @@ final class Operation {
   /** Acknowledges the write, as what has followed that head. */
   void acknowledge(Change settled, Head base) {
     acknowledge(settled, base, base.live(), /* replaced= */ false, /* inDoubt= */ false);
-  }
-
-  /** The same for one that cannot tell what it has replaced. */
-  void acknowledgeInDoubt(Change settled, Head base) {
-    acknowledge(settled, base, isPut(last), /* replaced= */ false, /* inDoubt= */ true);
   }
 
   private void acknowledge(

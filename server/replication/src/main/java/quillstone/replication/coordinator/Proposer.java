@@ -68,6 +68,12 @@ final class Proposer {
   /** Whether the plain write is known to have had no effect, whatever has come after it. */
   private boolean afresh;
 
+  /** Whether the plain write takes a reader's ballots, to learn that it has no rival. */
+  private boolean asReader;
+
+  /** The claimant that it had before its collection was routed. */
+  private @Nullable Claimant formerClaimant;
+
   /** The rank of the contest in which the next round makes its claim. */
   private long contest;
 
@@ -131,7 +137,7 @@ final class Proposer {
           new Claim(place, version.rank(), version.stamp(), renewal, /* urgent= */ false, routed);
     } else if (needsClaim && (!routed || enterRoutedContest())) {
       var ballot = new Stamp(view, clock + pauseNanos / TICK_NANOS, WriteIds.inBallots(writeId));
-      boolean urgent = plain != null || operation.opensReceipt();
+      boolean urgent = (plain != null && !asReader) || operation.opensReceipt();
       claim = new Claim(place, contest, ballot, null, urgent, routed);
     }
     renewsNext = true;
@@ -149,6 +155,8 @@ final class Proposer {
     contest = 0;
     sent = plain == null ? sent : plain;
     plain = null;
+    asReader = false;
+    formerClaimant = formerClaimant == null ? operation.claimant() : formerClaimant;
     operation.endClaiming();
     return !operation.isDone();
   }
@@ -197,6 +205,8 @@ final class Proposer {
       decide(reading, repairs, decided -> operation.finish(new Outcome.Found(decided)));
     } else if (operation.opensReceipt()) {
       takeDown(write, reading, repairs);
+    } else if (asReader) {
+      regainCredit(reading, repairs);
     } else if (plain != null) {
       resumePlain(plain, reading, repairs);
     } else if (sent != null) {
@@ -303,6 +313,39 @@ final class Proposer {
     tryAgain();
   }
 
+  /**
+   * Has a plain write that is settled find out whether the replicas are right to presume a rival.
+   */
+  void lookAsReader() {
+    asReader = true;
+    tryAgain();
+  }
+
+  boolean looksAsReader() {
+    return asReader;
+  }
+
+  /**
+   * A rival that a majority has stored would show. Any other is overtaken by a reader who stores
+   * this write again, and so claims no change.
+   */
+  private void regainCredit(Reading reading, Consumer<ReadRepair.Item> repairs) {
+    Claimant claimant = requireNonNull(operation.claimant());
+    if (reading.version().writeId() == writeId) {
+      storeAgain(
+          reading,
+          repairs,
+          decided -> {
+            claimant.regainCredit();
+            operation.acknowledge(decided, base);
+          });
+    } else {
+      asReader = false;
+      claimant.noteAnotherWrite();
+      tryAgain();
+    }
+  }
+
   /** Goes on with a plain write that was not confirmed, or that begins afresh. */
   private void resumePlain(Change own, Reading reading, Consumer<ReadRepair.Item> repairs) {
     Version first = own.version();
@@ -332,7 +375,7 @@ final class Proposer {
 
   private boolean isCleared(Reading reading) {
     Claimant claimant = operation.claimant();
-    return claimant == null || claimant.mayFollow(reading.head());
+    return claimant == null || asReader || claimant.mayFollow(reading.head());
   }
 
   private boolean hasHadNoEffect(Head read) {
@@ -445,7 +488,7 @@ final class Proposer {
   private void send(Change change, Reading reading) {
     base = reading.head();
     attempts.add(change.version(), base);
-    operation.noteFollows(base);
+    operation.noteFollows(base, reading.group());
     if (requireNonNull(write).isKeeping()) {
       // It changes no document, so it can still be refused once it has been sent.
       store(change, reading, /* own= */ false, kept -> operation.acknowledge(kept, base));
@@ -457,13 +500,21 @@ final class Proposer {
   /** Gives the version that was read, or a later one, once it is decided. */
   private void decide(Reading reading, Consumer<ReadRepair.Item> repairs, Consumer<Change> then) {
     Version read = reading.version();
-    Stamp ballot = ballotFor(read.rank(), reading);
+    contest = contestOf(read.rank());
     if (reading.isUnrivalled() || (reading.mayBeConfirmed() && !read.equals(writtenBack))) {
       writtenBack = read;
       needsClaim = write != null;
       release();
       repairs.accept(new ReadRepair.Item(operation, reading, Goal.DECIDE, then));
-    } else if (ballot == null) {
+    } else {
+      storeAgain(reading, repairs, then);
+    }
+  }
+
+  private void storeAgain(
+      Reading reading, Consumer<ReadRepair.Item> repairs, Consumer<Change> then) {
+    Stamp ballot = ballotFor(reading.version().rank(), reading);
+    if (ballot == null) {
       needsClaim = true;
       tryAgain();
     } else {
@@ -489,10 +540,14 @@ final class Proposer {
 
   /** The ballot that a majority has promised in that contest, if any. The next claim is for it. */
   private @Nullable Stamp ballotFor(long rank, Reading reading) {
-    contest = operation.isByBallot() ? 0 : rank;
+    contest = contestOf(rank);
     return claim != null && reading.promised() && claim.external() == contest
         ? claim.ballot()
         : null;
+  }
+
+  private long contestOf(long rank) {
+    return operation.isByBallot() ? 0 : rank;
   }
 
   private void store(Change change, Reading reading, boolean own, Consumer<Change> then) {
@@ -514,17 +569,27 @@ final class Proposer {
   }
 
   private void acknowledgeOwn(Change decided) {
-    if (!operation.isByBallot() || operation.claimant() != null) {
-      operation.acknowledge(decided, base);
-      return;
-    }
+    Write own = requireNonNull(write);
     Attempts.Attempt made = attempts.thatBecame(decided.version());
-    if (made.version().isByBallot() || requireNonNull(write).externalVersion() == 0) {
-      operation.acknowledge(decided, made.base());
-    } else {
+    Head followed = operation.isByBallot() && operation.claimant() == null ? made.base() : base;
+    if (formerClaimant != null && !made.version().isByBallot() && own.externalVersion() != 0) {
       // Before the collection was routed, its number may have put it after writes that it never
       // read.
-      operation.acknowledgeInDoubt(decided, made.base());
+      operation.resumeClaiming(formerClaimant);
+    }
+    Claimant claimant = operation.claimant();
+    if (claimant != null && claimant.beginsToInquire()) {
+      operation.noteAwaited(); // It has taken effect, whether or not its client has gone.
+      var first = new Change(decided.key(), made.version(), own.body());
+      quorums.store(
+          new StoreRound.Item(
+              operation,
+              first,
+              /* own= */ true,
+              null,
+              () -> operation.acknowledge(decided, followed)));
+    } else {
+      operation.acknowledge(decided, followed);
     }
   }
 

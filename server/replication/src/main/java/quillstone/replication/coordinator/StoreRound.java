@@ -80,6 +80,8 @@ final class StoreRound implements Exchanges.Listener {
    *
    * @param own whether it is the operation's own write, and not a version that it read
    * @param mayBeUnnoted whether it is a version of which no majority may have noted the reading
+   * @param confirmers a majority that confirmed it in a view which ended before it was settled, or
+   *     none
    */
   record Item(
       Operation operation,
@@ -87,7 +89,18 @@ final class StoreRound implements Exchanges.Listener {
       boolean own,
       boolean mayBeUnnoted,
       @Nullable BallotTerms terms,
-      Runnable onSettled) {
+      Runnable onSettled,
+      Set<NodeId> confirmers) {
+    Item(
+        Operation operation,
+        Change change,
+        boolean own,
+        boolean mayBeUnnoted,
+        @Nullable BallotTerms terms,
+        Runnable onSettled) {
+      this(operation, change, own, mayBeUnnoted, terms, onSettled, Set.of());
+    }
+
     Item(
         Operation operation,
         Change change,
@@ -95,6 +108,12 @@ final class StoreRound implements Exchanges.Listener {
         @Nullable BallotTerms terms,
         Runnable onSettled) {
       this(operation, change, own, /* mayBeUnnoted= */ false, terms, onSettled);
+    }
+
+    Item confirmedBy(Set<NodeId> nodes) {
+      return nodes.size() < MAJORITY
+          ? this
+          : new Item(operation, change, own, mayBeUnnoted, terms, onSettled, nodes);
     }
 
     boolean mayBeSentIn(long view) {
@@ -296,7 +315,7 @@ final class StoreRound implements Exchanges.Listener {
     for (Item item : batch.items()) {
       Claimant claimant = item.own ? item.operation.claimant() : null;
       if (claimant != null
-          && claimant.hasUnprovenWitnesses()
+          && claimant.awaitsDenials()
           && unbrokenSince(item.change.version().stamp()).size() == MAJORITY - 1) {
         return true;
       }
@@ -304,14 +323,17 @@ final class StoreRound implements Exchanges.Listener {
     return false;
   }
 
-  /** Replies of the old view count for nothing: one may be from a disk that was since wiped. */
+  /** Replies of the old view settle nothing: one may be from a disk that was since wiped. */
   @Override
   public void onViewEnded() {
     if (end()) {
       if (stored.size() >= MAJORITY) {
         batch.items().forEach(item -> tellClaimant(item, /* settled= */ false));
       }
-      batch.items().forEach(quorums::store);
+      batch
+          .items()
+          .forEach(
+              item -> quorums.store(item.confirmedBy(confirming(item.change.version().stamp()))));
     }
   }
 
@@ -372,9 +394,10 @@ final class StoreRound implements Exchanges.Listener {
 
   /** A replica forgets claims only between views, and then confirms no stamp from before. */
   private Set<NodeId> remembering(Stamp stamp) {
-    if (stamp.view() == batch.scope().view()) {
-      return stored.keySet();
-    }
+    return stamp.view() == batch.scope().view() ? stored.keySet() : confirming(stamp);
+  }
+
+  private Set<NodeId> confirming(Stamp stamp) {
     var nodes = new HashSet<>(stored.keySet());
     nodes.removeAll(unconfirmedBy.getOrDefault(stamp, Set.of()));
     return nodes;
@@ -399,12 +422,22 @@ final class StoreRound implements Exchanges.Listener {
         && stored.size() - reportsOn(item).size() < MAJORITY;
   }
 
+  /**
+   * A replica that has confirmed it shows it to every later ballot, though it may come to doubt
+   * that. So a majority's word stands unless a seat has lost it since, and that seat and another
+   * have promised a rival. One of any two unbroken replicas would have had to.
+   */
   private boolean lacksConfirmation(Item item) {
     if (unconfirmedBy.isEmpty() || item.terms == null || !item.terms.needsConfirming) {
       return false;
     }
-    Set<NodeId> doubters = unconfirmedBy.getOrDefault(item.change.version().stamp(), Set.of());
-    return stored.size() - doubters.size() < MAJORITY;
+    Stamp stamp = item.change.version().stamp();
+    Set<NodeId> confirming = confirming(stamp);
+    long vouching =
+        unbrokenSince(stamp).stream()
+            .filter(node -> confirming.contains(node) || item.confirmers.contains(node))
+            .count();
+    return confirming.size() < MAJORITY && (item.confirmers.isEmpty() || vouching < MAJORITY);
   }
 
   private void finish(Item item) {

@@ -127,7 +127,10 @@ final class VersionRound {
       Claimant claimant = operation.claimant();
       if (claimant != null && !operation.hasProposer()) {
         existenceClaims.add(claimant.nextClaim(i, batch.scope().view(), clock));
-      } else if (claimant != null && ballot != null && ballot.renewal() == null) {
+      } else if (claimant != null
+          && ballot != null
+          && ballot.renewal() == null
+          && !operation.proposer(quorums).looksAsReader()) {
         existenceClaims.add(claimant.nextClaim(i, ballot.ballot()));
       }
     }
@@ -383,7 +386,7 @@ final class VersionRound {
     Change change = operation.change(read.version(), stamp, batch.group());
     if (change.version().isAbove(read.version())) {
       operation.noteStamped(change, read);
-      operation.noteFollows(read);
+      operation.noteFollows(read, batch.group());
       var terms = change.version().mayHaveRivals() ? StoreRound.BallotTerms.OF_PLAIN_WRITE : null;
       quorums.store(
           new StoreRound.Item(

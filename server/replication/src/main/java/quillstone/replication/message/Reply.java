@@ -89,9 +89,15 @@ public sealed interface Reply {
    * @param unseen whether a greater version was here before it, and no other operation has been
    *     allowed here to rest on it
    * @param covered whether a greater version is known to be here
+   * @param presumed whether no rival is known, and this speaks of one that may have been forgotten
    */
   record Overtaken(
-      Stamp stamp, Rival rival, boolean displaced, boolean unseen, @Added(1) boolean covered) {
+      Stamp stamp,
+      Rival rival,
+      boolean displaced,
+      boolean unseen,
+      @Added(1) boolean covered,
+      @Added(2) boolean presumed) {
     /** How far a write has got that was cleared by another occupant than the change leaves. */
     public enum Rival {
       @Tag(0)
@@ -104,6 +110,10 @@ public sealed interface Reply {
 
     public boolean hasRival() {
       return rival != Rival.NONE;
+    }
+
+    public boolean showsAnotherWrite() {
+      return covered || (hasRival() && !presumed);
     }
   }
 

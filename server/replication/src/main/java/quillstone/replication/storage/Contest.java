@@ -75,11 +75,18 @@ final class Contest {
         version.hasBallot()
             ? reachesBackTo(version.stamp())
             : memory.tenure.beganBy(version.stamp().view());
-    return remembers && knowsNoRivalOf(version);
+    return remembers && knowsNoRivalOf(version, storedAt(version));
   }
 
-  boolean knowsNoRivalOf(Version version) {
-    return !mayOutrank(floor, version) && !hasHigher(version, other -> other.mayIgnore(version));
+  /** Takes the moment at which the version was stored, which another contest may know. */
+  boolean knowsNoRivalOf(Version version, long storedAt) {
+    return !mayOutrank(floor, version)
+        && !hasHigher(version, storedAt, other -> other.mayIgnore(version));
+  }
+
+  long storedAt(Version version) {
+    Promise own = version.hasBallot() ? find(version.stamp()) : null;
+    return own == null ? NEVER : own.storedAt;
   }
 
   boolean reachesBackTo(Stamp ballot) {
@@ -91,6 +98,7 @@ final class Contest {
   boolean challenges(Version version, @Nullable Stamp excepted) {
     return hasHigher(
         version,
+        storedAt(version),
         other ->
             (other.told == null || other.mayIgnore(version))
                 && !(other.releasable && other.ballot.equals(excepted)));
@@ -103,9 +111,7 @@ final class Contest {
   }
 
   /** Looks among the higher ballots that are not known to have come after the version. */
-  private boolean hasHigher(Version version, Predicate<Promise> test) {
-    Promise own = version.hasBallot() ? find(version.stamp()) : null;
-    long storedAt = own == null ? NEVER : own.storedAt;
+  private boolean hasHigher(Version version, long storedAt, Predicate<Promise> test) {
     return has(
         other -> mayOutrank(other.ballot, version) && other.madeAt < storedAt && test.test(other));
   }

@@ -97,6 +97,9 @@ public final class ExistenceClaims {
 
     @Nullable Version arrived;
 
+    /** What a reader has stored under this ballot. */
+    @Nullable Version rewrote;
+
     /** Whether it was cleared here, and whatever has overtaken it here is still known. */
     boolean claimed;
 
@@ -151,6 +154,11 @@ public final class ExistenceClaims {
       return arrived != null && storedMeanwhile != null && storedMeanwhile.isAbove(arrived);
     }
 
+    boolean isCoveredByAnother() {
+      return isCovered()
+          && requireNonNull(storedMeanwhile).writeId() != requireNonNull(arrived).writeId();
+    }
+
     boolean isUnseen() {
       return claimed && !relied && isCovered();
     }
@@ -203,6 +211,7 @@ public final class ExistenceClaims {
     private boolean passedOver(Entry other, Version version) {
       return overtookAt != null
           && !released
+          && (rewrote == null || rewrote.writeId() != version.writeId())
           && stamp.unique() != version.stamp().unique()
           && stamp.compareTo(version.stamp()) >= 0
           && (overtakesOwnView || stamp.view() > version.stamp().view())
@@ -478,9 +487,7 @@ public final class ExistenceClaims {
         List<Entry> rivals = stored(each.entry, each.version);
         boolean undone = isUndone(each.entry, each.version);
         if (mayHaveForgottenRivalsOf(each.entry)) {
-          overtaken.add(
-              new Overtaken(
-                  each.entry.stamp, Overtaken.Rival.SENT, true, false, each.entry.isCovered()));
+          overtaken.add(reportOfAnyRival(each.entry, /* presumed= */ rivals.isEmpty() && !undone));
         } else if (each.entry.isUnseen() || !rivals.isEmpty() || undone) {
           overtaken.add(report(each.entry, rivals, undone));
         }
@@ -551,6 +558,11 @@ public final class ExistenceClaims {
       } else if (other.storedMeanwhile == null || version.isAbove(other.storedMeanwhile)) {
         other.storedMeanwhile = version;
       }
+      if (other.leaves == null
+          && version.hasBallot()
+          && other.stamp.compareRounds(version.stamp()) == 0) {
+        other.rewrote = version;
+      }
       if (other.overtook(own, version)) {
         rivals.add(other);
       }
@@ -575,7 +587,13 @@ public final class ExistenceClaims {
             .orElse(Overtaken.Rival.NONE);
     boolean displaced =
         undone || rivals.stream().anyMatch(rival -> !Objects.equals(rival.leaves, own.leaves));
-    return new Overtaken(own.stamp, furthest, displaced, own.isUnseen(), own.isCovered());
+    return new Overtaken(
+        own.stamp, furthest, displaced, own.isUnseen(), own.isCoveredByAnother(), false);
+  }
+
+  private static Overtaken reportOfAnyRival(Entry own, boolean presumed) {
+    return new Overtaken(
+        own.stamp, Overtaken.Rival.SENT, true, false, own.isCoveredByAnother(), presumed);
   }
 
   private List<Entry> entriesOf(Key key) {

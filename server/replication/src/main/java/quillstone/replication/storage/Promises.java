@@ -387,7 +387,7 @@ public final class Promises {
   private boolean hasNoRoutedRival(Contest own, Version version) {
     return !own.memory.routed
         || version.rank() == 0
-        || peek(own.subject.key(), 0).knowsNoRivalOf(version);
+        || peek(own.subject.key(), 0).knowsNoRivalOf(version, own.storedAt(version));
   }
 
   /** The copies may have lost versions, or others may have had their seats. */
