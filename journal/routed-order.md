@@ -50,4 +50,4 @@ Three nodes on four shared cores were upgraded one by one from `db8e610e`, with 
 | 30,000 routed creations in bulks | 2.2 s | 1.6 s |
 | 600 puts of one id by 12 clients | 2.8 s | 2.5 s |
 
-Fresh seeds of the simulation gave no wrong answer: 4,000 of `SMALL`, 2,500 of `CONDITIONS`, 800 of `UPGRADE` and 250 of `OVERRIDE`. Seeds 5100691 and 5101178 of `SMALL` broke the promise of service. In each a write that was under way at the first routing got 500. They were not traced further.
+Fresh seeds of the simulation gave no wrong answer: 4,000 of `SMALL`, 2,500 of `CONDITIONS`, 800 of `UPGRADE` and 250 of `OVERRIDE`. Seeds 5100691 and 5101178 of `SMALL` broke the promise of service. In each a write that was under way at the first routing got 500. Those seeds were not traced, but [later ones](runs/simulation.md#fresh-seeds-at-84943d6a5) were.
