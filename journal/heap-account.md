@@ -25,14 +25,14 @@ Release 0.6 answered that with a flag. Once a full collection found half of the 
 | | 512 MB | 2 GB | 4 GB |
 | --- | --- | --- | --- |
 | Mappings and segments, which lend what they do not use | 89 | 89 | 89 |
-| Own parts of requests, buffers and small merges | 35 | 35 | 35 |
-| Caches | 19 | 49 | 49 |
-| Reserve | 97 | 67 | 67 |
+| Own parts of requests, buffers and small merges | 36 | 36 | 36 |
+| Caches | 18 | 49 | 49 |
+| Reserve | 97 | 66 | 66 |
 | The heaviest put, less the buffers' own part | 97 | 58 | 26 |
 
 So something had to give on a small heap with several roles, and the caches did: word tables, term statistics, bucket tables, rankings, open fields, analyzers, snippets' signatures and the log's history in memory. They are whole from about 1.75 GB, and on any node that only holds data or only coordinates.
 
-An `Allowance` below its own part touches no shared counter. A plain search takes from no new one. A put adds a few atomic additions.
+An `Allowance` below its own part touches no shared counter. A plain search takes from one new one, and gives back to it. A put adds a few atomic additions.
 
 | work | when the reserve is short | why |
 | --- | --- | --- |
@@ -65,4 +65,4 @@ So this flood does not tell the two apart. In both, 3 small puts failed, of 17 a
 - An item that is the only large borrower passes, whatever the reserve, or an idle node would refuse what 0.6 took. With mappings and segments at their limits, a bulk of the heaviest documents passes a small reserve by its own size and that of its copy in the intake.
 - A heavy put goes ahead after 20 s, and a merge after a minute. Deletes, takedowns and one body in each lane are counted but never held back.
 - A practice borrows nothing, so that it makes the node refuse nothing. It begins and goes on only while 192 MB of the reserve are free. That figure is a guess.
-- Not counted: a thread's analysis of light puts, a flush's scratch, the controllers' log, requests of up to 16 KiB, and a slice of a census until it ends. See [what was tried](bugs/answers-that-are-built-uncharged-kill-the-coordinator.md#what-was-left-out).
+- Not counted: a thread's analysis of light puts, a flush's scratch, the controllers' log, requests of up to 16 KiB other than searches and reports, and a slice of a census until it ends. See [what was tried](bugs/answers-that-are-built-uncharged-kill-the-coordinator.md#what-was-left-out).

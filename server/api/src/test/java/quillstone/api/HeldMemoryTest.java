@@ -1,5 +1,7 @@
 package quillstone.api;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import quillstone.http.Lane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,6 +72,37 @@ class HeldMemoryTest {
 
     assertThat(served.client.read().status()).isEqualTo(200);
     assertThat(HeapAccount.OF_PROCESS.lentTo(HeapShare.TREES)).isLessThanOrEqualTo(before);
+  }
+
+  @Test
+  void smallSearchesThatWaitAreBoundedByTheirTreesAndShutOutNoPlainOne() throws IOException {
+    var answer = new CompletableFuture<Response>();
+    var begun = new AtomicInteger();
+    Route.Handler waiting =
+        _ -> {
+          begun.incrementAndGet();
+          return answer;
+        };
+    served.server.serve(List.of(Route.of("POST", "/_slow", Access.READ, waiting).in(Lane.SEARCHES)));
+    byte[] body = ("[" + "1,".repeat(8_000) + "1]").getBytes(UTF_8);
+    long most = HeapShare.TREES.bytes() / (80 * 8_000) + 1;
+    var clients = new ArrayList<RawClient>();
+    do {
+      RawClient client = served.connect();
+      clients.add(client);
+      client.send("POST /_slow", body);
+      Served.awaitUntil(() -> begun.get() == clients.size() || client.hasInput());
+    } while (begun.get() == clients.size() && clients.size() <= most);
+
+    assertThat((long) begun.get()).isBetween(most / 2, most);
+    assertThat(clients.getLast().read().status()).isEqualTo(429);
+    assertThat(served.client.call("GET /archive/_search").status()).isEqualTo(200);
+
+    answer.complete(Response.acknowledged());
+    assertThat(served.client.call("POST /_slow", body).status()).isEqualTo(200);
+    for (RawClient client : clients) {
+      client.close();
+    }
   }
 
   @Test

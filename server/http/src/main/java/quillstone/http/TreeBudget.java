@@ -22,6 +22,13 @@ final class TreeBudget {
   private static final long USUAL_PER_BYTE = 4;
   private static final long USUAL_PER_VALUE = 80;
 
+  /** What any search holds beside its tree. */
+  private static final long SEARCH_BYTES = 4 << 10;
+
+  /** Searches with no larger a tree have room of their own, which longer ones cannot fill. */
+  private static final long PLAIN_TREE_BYTES = 16 << 10;
+
+  private final Allowance plainSearches = Allowance.of(HeapShare.PLAIN_SEARCHES);
   private final Allowance heap = Allowance.of(HeapShare.TREES);
   private final int capacity;
   private final Semaphore room;
@@ -42,6 +49,9 @@ final class TreeBudget {
   /** As {@link #parse}, and it then counts a long body's tree until the handler has its answer. */
   CompletableFuture<Response> run(
       Route route, byte[] body, Supplier<CompletableFuture<Response>> handler) {
+    if (body.length <= Limits.SMALL_REQUEST_BYTES && route.lane() == Lane.SEARCHES) {
+      return runSmallSearch(estimate(body), handler);
+    }
     if (body.length <= Limits.SMALL_REQUEST_BYTES
         || route.maxBodyBytes() > Limits.DEFINITION_BYTES) {
       return handler.get();
@@ -50,6 +60,22 @@ final class TreeBudget {
     long keptBytes = estimate(body);
     heap.take(keptBytes);
     return answer.whenComplete((_, _) -> heap.release(keptBytes));
+  }
+
+  /** No lane bounds these, and while shards are slow each may wait for minutes. */
+  private CompletableFuture<Response> runSmallSearch(
+      long treeBytes, Supplier<CompletableFuture<Response>> handler) {
+    Allowance kept = treeBytes <= PLAIN_TREE_BYTES ? plainSearches : heap;
+    long bytes = SEARCH_BYTES + treeBytes;
+    if (!kept.tryTake(bytes, 0)) {
+      throw ApiException.overloaded("too many searches are waiting: try again shortly");
+    }
+    try {
+      return handler.get().whenComplete((_, _) -> kept.release(bytes));
+    } catch (RuntimeException | StackOverflowError e) {
+      kept.release(bytes);
+      throw e;
+    }
   }
 
   /**

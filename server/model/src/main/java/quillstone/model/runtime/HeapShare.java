@@ -55,6 +55,8 @@ public enum HeapShare {
   PIPELINES(INBOUND, 1, 4, COORDINATOR),
   /** Long JSON bodies while they are trees. */
   TREES(PASSING, 0, 60, COORDINATOR),
+  /** Searches with short bodies, from when they are read until they are answered. */
+  PLAIN_SEARCHES(PASSING, 1, 20, COORDINATOR),
   /** Documents that are being read by id. */
   READS(PASSING, 2, 16, COORDINATOR),
   /** Those that wait for a search to apply their alias's filter. */
