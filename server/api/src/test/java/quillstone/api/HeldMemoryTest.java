@@ -1,7 +1,5 @@
 package quillstone.api;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import quillstone.http.Lane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import quillstone.http.Access;
+import quillstone.http.Lane;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.cluster.ShardSet;
@@ -83,7 +83,8 @@ class HeldMemoryTest {
           begun.incrementAndGet();
           return answer;
         };
-    served.server.serve(List.of(Route.of("POST", "/_slow", Access.READ, waiting).in(Lane.SEARCHES)));
+    served.server.serve(
+        List.of(Route.of("POST", "/_slow", Access.READ, waiting).in(Lane.SEARCHES)));
     byte[] body = ("[" + "1,".repeat(8_000) + "1]").getBytes(UTF_8);
     long most = HeapShare.TREES.bytes() / (80 * 8_000) + 1;
     var clients = new ArrayList<RawClient>();
