@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
@@ -27,6 +28,12 @@ final class HedgeBudget {
 
   private static final double RESERVE = 0.1;
 
+  /** After such a gap a debt that all peers share is dropped, or it would hide the next slow one. */
+  private static final long LULL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** After such a gap the budget is as new. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(10);
+
   private final double most;
   private final double[] accounts;
   private double saved;
@@ -35,8 +42,23 @@ final class HedgeBudget {
 
   HedgeBudget(int copysetShards, int peers) {
     most = (double) SAVED_QUERIES * copysetShards;
-    saved = most;
     accounts = new double[peers];
+    refill();
+  }
+
+  /** Notes that there is work again. With few searches, debts would long outlast their cause. */
+  void resume(long nowNanos) {
+    long gapNanos = nowNanos - earnedNanos;
+    if (gapNanos >= IDLE_NANOS) {
+      refill();
+    } else if (gapNanos >= LULL_NANOS) {
+      double shared = Math.min(0, Arrays.stream(accounts).max().orElse(0));
+      Arrays.setAll(accounts, peer -> accounts[peer] - shared);
+    }
+  }
+
+  private void refill() {
+    saved = most;
     Arrays.fill(accounts, PEER_SHARE * most);
   }
 

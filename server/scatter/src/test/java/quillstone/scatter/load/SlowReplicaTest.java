@@ -6,6 +6,8 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
 import quillstone.scatter.ScatterSettings;
@@ -22,6 +24,29 @@ class SlowReplicaTest {
   @Test
   void aSlowNodeCostsNoAnswerAtALowRate() {
     assertThat(Slowdown.run(cheap(3), 1, false, Slowdown.ofNode(1, 3_000)).misses()).isZero();
+  }
+
+  @ParameterizedTest(name = "{0} searches a second since")
+  @CsvSource({"0, 0", "2, 3"})
+  void aSlowNodeIsAvoidedSoonAfterAllReplicasWereSlow(double quietRate, int mostMisses) {
+    var cluster = new ModelCluster(cheap(3), 1);
+    var clients = new Clients(cluster, 40);
+    clients.setSurveyed(false);
+    Slowdown.ofCopyset(0.2, 3_000).accept(cluster);
+    cluster.world.runFor(10 * SECONDS);
+    Slowdown.ofCopyset(0, 0).accept(cluster);
+    clients.setRate(Math.max(quietRate, 1e-6));
+    cluster.world.runFor(15 * SECONDS);
+
+    Slowdown.ofNode(1, 3_000).accept(cluster);
+    var later = new Clients(cluster, 5);
+    later.setSurveyed(false);
+    cluster.world.runFor(40 * SECONDS + Clients.DEADLINE_NANOS);
+
+    assertThat(later.dueBetween(0, 65 * SECONDS))
+        .hasSizeGreaterThan(100)
+        .filteredOn(call -> !call.good())
+        .hasSizeLessThanOrEqualTo(mostMisses);
   }
 
   @Test
