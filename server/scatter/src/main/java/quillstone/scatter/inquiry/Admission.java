@@ -152,7 +152,7 @@ final class Admission implements Gate {
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
     risk.noteStall(waitedNanos - ROUND_NANOS);
     if (inSockets.get().isExceeded(waitedNanos, timeoutNanos, loop.nanos())) {
-      noteRefusal(/* unread= */ true);
+      noteRefusal(Outcomes.Queue.UNREAD);
     } else if (mayWait(timeoutNanos)) {
       return true;
     }
@@ -237,7 +237,7 @@ final class Admission implements Gate {
     long usualNanos = Math.min(timeoutNanos, USUAL_NANOS);
     if (window.waitNanos(unstarted) > share * usualNanos + (timeoutNanos - usualNanos) / 2.0
         || unstarted + running >= MOST_QUERIES) {
-      noteRefusal(/* unread= */ false);
+      noteRefusal(window.longestQueue());
       return false;
     }
     return true;
@@ -253,11 +253,11 @@ final class Admission implements Gate {
         nowNanos);
   }
 
-  private void noteRefusal(boolean unread) {
+  private void noteRefusal(Outcomes.Queue cause) {
     long nowNanos = loop.nanos();
     fullNanos = nowNanos;
     refusals.note(true, nowNanos);
-    outcomes.shed(unread);
+    outcomes.shed(cause);
   }
 
   private void startOrWait(Ticket ticket) {
@@ -331,7 +331,7 @@ final class Admission implements Gate {
     ticket.expiry.cancel();
     synchronized (this) {
       unstarted--;
-      noteRefusal(/* unread= */ false);
+      noteRefusal(window.longestQueue());
     }
     ticket.onRefusal.accept(why);
   }

@@ -1,5 +1,6 @@
 package quillstone.scatter.inquiry;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static quillstone.model.search.SlowSearches.brief;
@@ -9,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,6 +27,13 @@ import quillstone.scatter.inquiry.Timeline.Stage;
 
 /** Counts how queries end, and logs the slow ones. */
 final class Outcomes {
+  /** Where the queue stands that a search is refused for: in the sockets, the loop or the cluster. */
+  enum Queue {
+    UNREAD,
+    LOOP,
+    WINDOW
+  }
+
   private static final Logger SLOW_LOG = LoggerFactory.getLogger(SlowSearches.LOGGER);
 
   /** When one query is slow, thousands are. The log takes one in this time. */
@@ -36,8 +45,7 @@ final class Outcomes {
   private final Counter unanswered;
   private final Counter rejected;
   private final Counter shed;
-  private final Counter shedUnread;
-  private final Counter shedByWindow;
+  private final Map<Queue, Counter> shedFor = new EnumMap<>(Queue.class);
   private final Counter missingShards;
   private final Counter repeats;
   private final Timer latency;
@@ -54,8 +62,10 @@ final class Outcomes {
     unanswered = meters.counter("quillstone.search.unanswered");
     rejected = meters.counter("quillstone.search.queries", "outcome", "rejected");
     shed = meters.counter("quillstone.search.queries", "outcome", "shed");
-    shedUnread = meters.counter("quillstone.search.refusals", "cause", "unread");
-    shedByWindow = meters.counter("quillstone.search.refusals", "cause", "window");
+    for (Queue queue : Queue.values()) {
+      String cause = queue.name().toLowerCase(Locale.ROOT);
+      shedFor.put(queue, meters.counter("quillstone.search.refusals", "cause", cause));
+    }
     missingShards = meters.counter("quillstone.search.shards.missing");
     repeats = meters.counter("quillstone.search.repeats");
     completeStages = stageCounters("complete", meters);
@@ -69,10 +79,10 @@ final class Outcomes {
             .register(meters);
   }
 
-  /** Notes a refusal, for the coordinator's own queue or the cluster's. Any thread may call it. */
-  void shed(boolean unread) {
+  /** Notes a refusal. Any thread may call it. */
+  void shed(Queue cause) {
     shed.increment();
-    (unread ? shedUnread : shedByWindow).increment();
+    requireNonNull(shedFor.get(cause)).increment();
   }
 
   /** A guess was wrong, and the query is ranked again. */

@@ -3,6 +3,7 @@ package quillstone.scatter.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,15 @@ class FullLoopTest {
   @Test
   void itRefusesNothingWhileItsLoopHasRoom() {
     assertThat(offer(CAPACITY * 2 / 3)).isNotEmpty().allMatch(Call::good);
+  }
+
+  @Test
+  void itsRefusalsAreCountedAsItsOwn() {
+    var seen = new AtomicReference<ModelCluster>();
+    var _ = Yardstick.withBusyLoops(1, 3 * CAPACITY, PeakFault.NONE, seen::set, 1, 1);
+
+    assertThat(seen.get().count("refusals", "cause", "loop"))
+        .isGreaterThan(3 * seen.get().count("refusals", "cause", "window"));
   }
 
   private static List<Call> offer(int rate) {
