@@ -213,7 +213,7 @@ final class Admission implements Gate {
 
   /** Hears how late each of the loop's ticks began. */
   synchronized void noteTick(long latenessNanos) {
-    lag.note(latenessNanos, loop.nanos());
+    lag.note(latenessNanos, refusals.areRecent(loop.nanos()), loop.nanos());
   }
 
   synchronized double windowSize() {
@@ -261,7 +261,9 @@ final class Admission implements Gate {
   }
 
   private void startOrWait(Ticket ticket) {
-    if (waiting.isEmpty() && tryStart(ticket)) {
+    if (waiting.isEmpty() && isTooLateForLoop(ticket)) {
+      giveUp(ticket, Refusal.TOO_LATE);
+    } else if (waiting.isEmpty() && tryStart(ticket)) {
       ticket.onStart.accept(ticket);
     } else {
       waiting.add(ticket);
@@ -297,6 +299,11 @@ final class Admission implements Gate {
             startWaiting();
           });
     }
+  }
+
+  /** Where the loop is the queue, a search that finds no line here has waited all the same. */
+  private synchronized boolean isTooLateForLoop(Ticket ticket) {
+    return window.longestQueue() == Outcomes.Queue.LOOP && isTooLate(ticket);
   }
 
   /** Whether some must be refused anyway, and its wait has left it less time than it needs. */

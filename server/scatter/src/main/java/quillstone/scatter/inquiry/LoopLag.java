@@ -12,6 +12,12 @@ final class LoopLag {
   private static final double MEMORY_NANOS = MILLISECONDS.toNanos(150);
 
   /**
+   * A loop that is prompt only because searches are refused would be swamped again as soon as its
+   * queue was forgotten.
+   */
+  private static final double MEMORY_WHILE_REFUSING_NANOS = MILLISECONDS.toNanos(600);
+
+  /**
    * A tick counts as at most so many times as late as the one before. A collection or a busy host
    * delays a single one, and fewer searches would not have helped it.
    */
@@ -39,14 +45,21 @@ final class LoopLag {
     notedNanos = nowNanos;
   }
 
-  /** Hears how late each tick began. */
-  void note(long latenessNanos, long nowNanos) {
+  /**
+   * Hears how late each tick began.
+   *
+   * @param refusing whether searches have lately been refused
+   */
+  void note(long latenessNanos, boolean refusing, long nowNanos) {
     long gapNanos = nowNanos - notedNanos;
     notedNanos = nowNanos;
     long lateNanos = Math.clamp(Math.min(latenessNanos, GROWTH * previousNanos), 0, LONGEST_NANOS);
     previousNanos = latenessNanos;
-    long weightNanos = lateNanos > meanNanos ? Math.min(gapNanos, LONGEST_NANOS) : gapNanos;
-    meanNanos += (lateNanos - meanNanos) * Math.min(1, weightNanos / MEMORY_NANOS);
+    double weight =
+        lateNanos > meanNanos
+            ? Math.min(gapNanos, LONGEST_NANOS) / MEMORY_NANOS
+            : gapNanos / (refusing && meanNanos > HARMLESS_NANOS ? MEMORY_WHILE_REFUSING_NANOS : MEMORY_NANOS);
+    meanNanos += (lateNanos - meanNanos) * Math.min(1, weight);
   }
 
   /** How long a search waits for the loop in all, because so many are under way. */
