@@ -28,7 +28,9 @@ final class HedgeBudget {
 
   private static final double RESERVE = 0.1;
 
-  /** After such a gap a debt that all peers share is dropped, or it would hide the next slow one. */
+  /**
+   * After such a gap a debt that all peers share is dropped, or it would hide the next slow one.
+   */
   private static final long LULL_NANOS = MILLISECONDS.toNanos(100);
 
   /** After such a gap the budget is as new. */

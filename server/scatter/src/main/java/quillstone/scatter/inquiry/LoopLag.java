@@ -58,7 +58,10 @@ final class LoopLag {
     double weight =
         lateNanos > meanNanos
             ? Math.min(gapNanos, LONGEST_NANOS) / MEMORY_NANOS
-            : gapNanos / (refusing && meanNanos > HARMLESS_NANOS ? MEMORY_WHILE_REFUSING_NANOS : MEMORY_NANOS);
+            : gapNanos
+                / (refusing && meanNanos > HARMLESS_NANOS
+                    ? MEMORY_WHILE_REFUSING_NANOS
+                    : MEMORY_NANOS);
     meanNanos += (lateNanos - meanNanos) * Math.min(1, weight);
   }
 

@@ -27,7 +27,9 @@ import quillstone.scatter.inquiry.Timeline.Stage;
 
 /** Counts how queries end, and logs the slow ones. */
 final class Outcomes {
-  /** Where the queue stands that a search is refused for: in the sockets, the loop or the cluster. */
+  /**
+   * Where the queue stands that a search is refused for: in the sockets, the loop or the cluster.
+   */
   enum Queue {
     UNREAD,
     LOOP,
