@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.JsonCalls;
 import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
 
 /** Pages add up to the whole, and a value that an answer gives can be sent back. */
 class PagesTest {
@@ -188,6 +189,40 @@ class PagesTest {
     assertThat(List.of("damages upon damages", "damage damages upon", "damaged damages upon"))
         .allSatisfy(
             text -> assertThat(calls.ids(type, search.apply(text))).containsExactly("twice"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"match_phrase", "match_phrase_prefix"})
+  void soDoesOneWithAStopWordBesideASynonym(String type) {
+    String index = "stopped_" + type;
+    createWithSynonyms(index, "synonym", "car, auto", "'stop', 'cars'");
+    calls.ok("PUT /" + index + "/_doc/once", "{'body': 'damages upon appeal, and a car'}");
+    calls.ok("PUT /" + index + "/_doc/twice", "{'body': 'car to auto'}");
+    calls.ok("PUT /" + index + "/_doc/apart", "{'body': 'car hit one red car'}");
+    calls.ok("PUT /" + index + "/_doc/far", "{'body': 'car hit one big red car'}");
+    String search = "{'query': {'%s': {'body': {'query': 'car to car', 'slop': 2}}}}";
+
+    assertThat(calls.ids(index, search.formatted(type))).containsExactlyInAnyOrder("twice", "apart");
+  }
+
+  @Test
+  @KnownBug("a-stop-word-lets-a-sloppy-phrase-take-one-word-for-two")
+  void soDoesOneWhoseSynonymHasLostAStopWord() {
+    createWithSynonyms("broken", "synonym_graph", "car, auto, the motor", "'cars', 'stop'");
+    calls.ok("PUT /broken/_doc/once", "{'body': 'damages upon appeal, and a car'}");
+    String search = "{'query': {'match_phrase': {'body': {'query': 'car car', 'slop': 3}}}}";
+
+    assertThat(calls.ids("broken", search)).isEmpty();
+  }
+
+  private void createWithSynonyms(String index, String type, String rule, String filters) {
+    calls.ok(
+        "PUT /" + index,
+        """
+        {'settings': {'analysis': {'filter': {'cars': {'type': '%s', 'synonyms': ['%s']}},
+           'analyzer': {'cars': {'tokenizer': 'standard', 'filter': [%s]}}}},
+         'mappings': {'properties': {'body': {'type': 'text', 'analyzer': 'cars'}}}}"""
+            .formatted(type, rule, filters));
   }
 
   @Test

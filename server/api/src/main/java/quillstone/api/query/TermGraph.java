@@ -142,10 +142,7 @@ final class TermGraph {
     if (parts.stream().filter(part -> part.size() > 1).count() < fewest) {
       return false;
     }
-    var whole = new TermGraph(tokens, 0);
-    if (!whole.lateStarts.isEmpty()
-        || !whole.earlyEnds.isEmpty()
-        || tokens.stream().anyMatch(token -> token.gap() + token.before() + token.behind() > 0)) {
+    if (hasBrokenSynonym(tokens) || gapsBesideSynonyms(tokens) > 0) {
       return false;
     }
     double combinations = 1;
@@ -158,6 +155,22 @@ final class TermGraph {
     return combinations * length > fewTerms;
   }
 
+  private static boolean hasBrokenSynonym(List<Token> tokens) {
+    var whole = new TermGraph(tokens, 0);
+    return !whole.lateStarts.isEmpty() || !whole.earlyEnds.isEmpty();
+  }
+
+  /** The most positions that stop words add to a reading, and that a row of choices leaves out. */
+  static int gapsBesideSynonyms(List<Token> tokens) {
+    return parts(tokens).stream().mapToInt(TermGraph::gapsOf).sum();
+  }
+
+  /** The tokens of a choice among single words are never in one reading. */
+  private static int gapsOf(List<Token> part) {
+    var gaps = part.stream().mapToInt(token -> token.gap() + token.before() + token.behind());
+    return isLong(part) ? gaps.sum() : gaps.max().orElseThrow();
+  }
+
   /** Whether they are a row of choices, of which one has a term that another part has too. */
   static boolean repeatsAChoice(List<Token> tokens) {
     var firstParts = new HashMap<String, List<Token>>();
@@ -165,7 +178,7 @@ final class TermGraph {
       for (String term : part.stream().map(Token::term).distinct().toList()) {
         List<Token> earlier = firstParts.putIfAbsent(term, part);
         if (earlier != null && earlier.size() + part.size() > 2) {
-          return isRowOfManyChoices(tokens, 1, 0);
+          return !hasBrokenSynonym(tokens);
         }
       }
     }
