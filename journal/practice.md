@@ -59,6 +59,6 @@ On 27 data machines at 25,000 a second, a restarted rack cost 8% of the searches
 - The first second. The driver opens its connections then, every query surveys, the window starts small, and some 40 traps are sprung. A warm cluster misses 200 to 600 there, of the 294 that the aim allows.
 - Clients that come at once after a fast load. The compilers need about 50 s a node, which either the load or the searches must pay.
 - A coordinator that starts amid clients gets their searches at once.
-- The last two have no `@KnownBug` test: they show only as a rate, which depends on the machine's speed.
+- The last two show only as a rate, so [their tests](bugs/searches-meet-code-that-is-not-yet-compiled.md) show their cause.
 - A node with [too little room](bugs/a-practice-takes-more-memory-than-a-small-container-has.md) does not practise.
 - Three nodes that share four cores need several minutes. A node that is only a controller does not practise.

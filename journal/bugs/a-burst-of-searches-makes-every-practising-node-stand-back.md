@@ -10,4 +10,4 @@
 
 **Cost.** A node that needs longer than that to catch up no longer stands back, and takes its searches cold, as in 0.6.
 
-**Left.** If all nodes restart together, and a burst within those 5 s gives way to a quarter of its rate, they still all stand back. They answer every search meanwhile. A node would have to know whether its fellows are warm.
+**Left.** If all nodes restart together, and a burst within those 5 s gives way to a quarter of its rate, they still all stand back. They answer every search meanwhile. A node would have to know whether its fellows are warm. `TimetableTest.soDoesOneThatStartedJustBeforeABurst` shows it, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **The check before an implied join** began again at each new revision too, and the move was refused after five. Each entry now says since which revision it has only gained fields or a routing, or been shut or opened, and the controllers accept a check from that one on (`SeenLineages`). The same goes for a reindex that joins, and for an alias that leaves a lineage. A change of those indices' aliases still makes it begin again, since the move may then mean something else.
 
-**Tests.** `LongJoinTest`, which failed first, and `FinishedTakedownsTest.walksThatAreBrokenOffAddUp`.
+**Tests.** `LongJoinTest`, which failed first, and `FinishedTakedownsTest.walksThatAreBrokenOffAddUp`. `LongJoinTest.andThoughItsOtherAliasesDo` shows what is left, and is expected to fail.

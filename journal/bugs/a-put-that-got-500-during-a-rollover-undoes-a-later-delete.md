@@ -14,4 +14,4 @@
 
 **Cost.** A rollover takes 300 ms and one command more, and deletes through the alias wait that long. A put that has not finished by then gets 500.
 
-**Limit.** Like the hearing, it needs an upgrade from 0.6 to have ended before the rollover.
+**Limit.** Like the hearing, it needs an upgrade from 0.6 to have ended before the rollover. `UpgradingRolloverTest` shows that, and is expected to fail.

@@ -32,6 +32,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.replication.message.Request;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 
 /** A load leaves a starved replica behind, which catches up. All times are simulated. */
@@ -82,6 +83,18 @@ class OutrunTest {
                 .allMatch(seat -> seat.mark() == null));
     assertThat(trio.fresh(B)).isEqualTo(ShardSet.range(0, 4));
     assertThat(trio.fresh(C)).isEqualTo(ShardSet.of(0).union(ShardSet.range(4, 8)));
+  }
+
+  @Test
+  @KnownBug("two-starved-replicas-set-a-loads-pace")
+  void norDoTheyThere() {
+    setLatency(B, 200 * MILLIS);
+    setLatency(C, 200 * MILLIS);
+    long began = trio.world.nanos();
+
+    var _ = trio.world.await(load("d", 5_000));
+
+    assertThat(trio.world.nanos() - began).as("as with one of them").isLessThan(6 * SECONDS);
   }
 
   @Test

@@ -22,6 +22,7 @@ import quillstone.model.store.CollectionAdmin;
 import quillstone.records.lineage.CollectionService;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
+import quillstone.testkit.KnownBug;
 
 /** A join has more takedowns to copy than fit between two changes, or into one request. */
 class LongJoinTest {
@@ -92,6 +93,26 @@ class LongJoinTest {
     var moved = service.changeAliases(move, false, TERMS);
     for (int changes = 0; changes < 300 && !moved.isDone(); changes++) {
       script.world.await(service.give(new CollectionCommand.Shut(ids(), false), Requester.INSIDE));
+      script.world.runFor(100 * MILLIS);
+    }
+
+    assertThat(moved).isCompletedWithValue(true);
+  }
+
+  @Test
+  @KnownBug("a-long-join-never-ends-while-its-index-changes")
+  void andThoughItsOtherAliasesDo() {
+    int old = entry("old").id();
+    script.world.await(
+        service.changeAliases(List.of(new Alias.Add(old, "live", "", null)), false, TERMS));
+    var own = List.of(new Write(Action.PUT, "own", 0, Filing.source(1, 1)));
+    script.world.await(service.documentsOf(entry("new")).write(own, 9 * SECONDS));
+    List<Alias.Action> move =
+        List.of(new Alias.Remove(old, "live"), new Alias.Add(entry("new").id(), "live", "", null));
+
+    var moved = service.changeAliases(move, false, TERMS);
+    for (int changes = 0; changes < 300 && !moved.isDone(); changes++) {
+      var _ = service.changeAliases(List.of(new Alias.Add(old, "a" + changes, "", null)), false, TERMS);
       script.world.runFor(100 * MILLIS);
     }
 

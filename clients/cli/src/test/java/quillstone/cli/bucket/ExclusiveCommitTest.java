@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.cli.text.TextLines;
+import quillstone.testkit.KnownBug;
 
 /** One command stalls at a request, and another runs meanwhile. */
 class ExclusiveCommitTest {
@@ -138,6 +139,20 @@ class ExclusiveCommitTest {
 
       assertThat(store.textOf(LIST)).isEqualTo("b");
       assertThat(first.wake()).containsInstanceOf(OvertakenException.class);
+    }
+  }
+
+  @Test
+  @KnownBug("a-very-late-write-undoes-a-list-on-a-store-that-ignores-conditions")
+  void aWriteThatLandsAfterItsTurnUndoesNoList() throws IOException {
+    try (var store = new SimpleStore()) {
+      var late = new Stalled(store, ("PUT " + LIST)::equals, () -> extend(store, "a"));
+      store.age(ExclusiveCommit.LONGEST_TURN.plusSeconds(1));
+      extend(store, "b");
+
+      var _ = late.wake();
+
+      assertThat(store.textOf(LIST)).contains("b");
     }
   }
 

@@ -3,6 +3,7 @@ package quillstone.node.practice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import quillstone.testkit.KnownBug;
 
 class TimetableTest {
   private static final long SECOND = 1_000_000_000;
@@ -100,6 +101,51 @@ class TimetableTest {
 
     assertThat(back.isActive()).isFalse();
     assertThat(timetable.isFree()).isFalse();
+  }
+
+  /** Each node of a cluster that restarts as one sees this, so none is spared by a warm fellow. */
+  @Test
+  @KnownBug("a-burst-of-searches-makes-every-practising-node-stand-back")
+  void soDoesOneThatStartedJustBeforeABurst() {
+    var back = new StandingBack(true);
+    timetable = new Timetable(Timetable.MOST_REQUESTS, back);
+    pass(2);
+
+    searchedShare = 1;
+    searches = 1000;
+    pass(2);
+    searches = 50;
+    pass(30);
+
+    assertThat(back.isActive()).as("it stands back, though it gets all its searches").isFalse();
+  }
+
+  /** The bug shows as a rate. This is its cause: the searches meet code that has never run. */
+  @Test
+  @KnownBug("searches-meet-code-that-is-not-yet-compiled")
+  void aNodePractisesBeforeTheSearchesThatFollowAFastLoad() {
+    workingCores = 3;
+    idleCores = 10;
+
+    assertThat(mayBeginWithin(600)).as("it may practise during ten minutes of load").isTrue();
+  }
+
+  /** Only a data node can stand back, since its fellows then take its searches. */
+  @Test
+  @KnownBug("searches-meet-code-that-is-not-yet-compiled")
+  void aCoordinatorThatStartsAmidClientsPractises() {
+    searchedShare = 1;
+    searches = 1000;
+    workingCores = 1;
+
+    assertThat(mayBeginWithin(35)).as("it may practise while it is cold").isTrue();
+  }
+
+  private boolean mayBeginWithin(int seconds) {
+    for (int i = 0; i < seconds && !timetable.mayBegin(); i++) {
+      pass(1);
+    }
+    return timetable.mayBegin();
   }
 
   private StandingBack startAmidSearches() {
