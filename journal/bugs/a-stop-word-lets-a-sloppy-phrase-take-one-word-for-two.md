@@ -8,8 +8,8 @@
 
 **Fix.** The filter need only be no narrower than the readings, so those gaps are added to its slop.
 
-**Open** where a stop filter that follows the synonyms drops the first word of a longer one under `synonym_graph`, as in `car, the motor`. Its choices cannot be read one by one, so the phrase still has no filter. By reading, one word can also stand for two if a second one lies just outside the slop, but inside the filter's wider one.
+**Open** where a stop filter that follows the synonyms drops the first word of a longer one under `synonym_graph`, as in `car, the motor`. Its choices cannot be read one by one, so the phrase still has no filter. One word also still stands for two if a second one lies just outside the slop, but inside the filter's wider one. A filter with a row for each way of counting the gaps should be exact, and was not tried.
 
-**Tests.** `PagesTest.soDoesOneWithAStopWordBesideASynonym`, and `soDoesOneWhoseSynonymHasLostAStopWord`, which is expected to fail.
+**Tests.** `PagesTest.soDoesOneWithAStopWordBesideASynonym`, and two that are expected to fail: `soDoesOneWhoseSynonymHasLostAStopWord` and `andASecondWordJustOutsideItsSlopDoesNotCount`.
 
 **Cost.** Such a phrase is matched twice.

@@ -112,7 +112,8 @@ class LongJoinTest {
 
     var moved = service.changeAliases(move, false, TERMS);
     for (int changes = 0; changes < 300 && !moved.isDone(); changes++) {
-      var _ = service.changeAliases(List.of(new Alias.Add(old, "a" + changes, "", null)), false, TERMS);
+      var _ =
+          service.changeAliases(List.of(new Alias.Add(old, "a" + changes, "", null)), false, TERMS);
       script.world.runFor(100 * MILLIS);
     }
 

@@ -113,7 +113,8 @@ final class TextQueries {
     }
     // A reading with two forms of a word would let one word of the text stand for both.
     // The filter must be no narrower than the readings, so the gaps that it lacks add to its slop.
-    int reach = Math.clamp((long) slop + TermGraph.gapsBesideSynonyms(tokens), 0, Integer.MAX_VALUE);
+    int reach =
+        Math.clamp((long) slop + TermGraph.gapsBesideSynonyms(tokens), 0, Integer.MAX_VALUE);
     Query apart = ProximityRules.sloppy(field, rowOfChoices(field, tokens, ending), reach);
     var both = new Query.Bool(List.of(readings), List.of(), List.of(apart), List.of(), 0);
     return new Query.DisMax(List.of(both), 0);
