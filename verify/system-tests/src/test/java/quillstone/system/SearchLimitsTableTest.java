@@ -3,6 +3,7 @@ package quillstone.system;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -15,11 +16,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RunningCluster;
+import quillstone.system.limits.RequestSweep;
 
 /**
  * Each limit of a search at its maximum, against the worst documents, on a small heap. Whatever the
@@ -41,6 +45,7 @@ class SearchLimitsTableTest {
     }
   }
 
+  private static final int HEAP_MB = Integer.getInteger("heap", 512);
   private static final int COPIES = 8;
   private static final int MAX_BODY_CHARS = 2_000_000;
 
@@ -60,7 +65,8 @@ class SearchLimitsTableTest {
             folder.resolve("mapping.json"), json("{'properties':{" + fields + keywords + "}}"));
     // With one shard a search is one job, however many threads the machine has to split it between.
     cluster =
-        new RunningCluster(folder.resolve("cluster"), 3, 1, "--heap", "512m", "--mapping", mapping);
+        new RunningCluster(
+            folder.resolve("cluster"), 3, 1, "--heap", HEAP_MB + "m", "--mapping", mapping);
     http = cluster.http("n1");
 
     load(2, _ -> "{'title':'table','body':'" + "0 ".repeat(5_000_000) + "total'}");
@@ -223,6 +229,22 @@ class SearchLimitsTableTest {
       assertThat(cluster.http(node).get("/archive/_count?q=title:short&timeout=30s").text())
           .contains("\"count\":20000");
     }
+  }
+
+  @TestFactory
+  Stream<DynamicTest> sweepsSeveralLimitsAtOnce() {
+    var sweep = new RequestSweep(cluster, HEAP_MB);
+    return RequestSweep.seeds()
+        .mapToObj(
+            seed ->
+                dynamicTest(
+                    "seed " + seed,
+                    () -> {
+                      sweep.run(seed);
+                      for (String node : cluster.names()) {
+                        awaitIdle(cluster.pid(node));
+                      }
+                    }));
   }
 
   /** The slack is for a busy machine. Unstopped, the endless searches take far longer. */

@@ -190,7 +190,7 @@ public final class RunningCluster implements AutoCloseable {
     }
   }
 
-  private boolean isRunning(String node) {
+  public boolean isRunning(String node) {
     return ProcessHandle.of(pid(node))
         .flatMap(process -> process.info().commandLine())
         .filter(line -> line.contains(folder.getFileName().toString()))
