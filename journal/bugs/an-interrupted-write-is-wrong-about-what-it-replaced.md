@@ -18,6 +18,6 @@ Three real nodes showed the first and the third, with `/_faults` and restarts.
 
 **Options that failed.** We tried to let a replica vouch for a forgotten write that is still its head. The rival would pass the same test when it was sent again, so both would say `created`. A plain 500 would be true, but gives up an answer that two more rounds can find.
 
-**Tests.** `InterruptedWritesTest`, and the mutants `presumed-rival-is-believed`, `versioned-write-asks-for-no-rival` and `reader-is-a-rival-of-what-it-stores`.
+**Tests.** `InterruptedWritesTest`, in which each form failed first. The mutants `presumed-rival-is-believed`, `versioned-write-asks-for-no-rival` and `reader-is-a-rival-of-what-it-stores` have yet to be run.
 
 **Cost.** None for a write that is settled in its own view and has no rival. An interrupted one takes up to three more rounds. Two answers that were sometimes wrong are now a 500: that of a plain write that runs out of time meanwhile, and that of a versioned one whose claim two replicas have lost.

@@ -55,6 +55,6 @@ Five fresh seeds gave this 500 with one bad node ([the campaign](../runs/simulat
 - For a write with a ballot, the replica knew that it had stored it first, but only in that write's own contest. The routed contest now goes by the same moment.
 - A replica keeps nothing of a plain write. So its coordinator now remembers a majority's confirmation (`StoreRound.Item.confirmers`), which stands if two unbroken replicas vouch for it.
 
-`InterruptedWritesTest.oneThatAMajorityHadConfirmedIsAcknowledgedAmidWritesOfAnotherRouting` shows both.
+`InterruptedWritesTest.oneThatAMajorityHadConfirmedIsAcknowledgedAmidWritesOfAnotherRouting` plays both stories, but passes without these changes too: it misses the instant of the look-up. So the cause is read from the traces and the code, and no test needs either change yet.
 
 A write that was really passed over, and that the later writes forbid, has no better answer. A 200 fits no order. A 409 promises that nothing was written, and a search of the replica that has it may have shown it. One that they allow could be made again, if it knew that none of them built on it. That needs each version's predecessor, which nothing records.

@@ -55,7 +55,7 @@ A campaign ran 46,060 seeds from 31,000,000. A model traced each failure at that
 | `COLLECTIONS` 31000700, 31001686, 31002509, 31003262, 31003850 | A settlement read all members at once, and its coordinator had room for only the first. | [Fixed](../bugs/a-wide-lineage-never-settles-or-finishes-its-takedowns.md), with two more of its kind. |
 | `COLLECTIONS` 31002599 | A put of a new id was sent again after the replicas had forgotten it, and said `updated`. | A wrong answer, [fixed](../bugs/an-interrupted-write-is-wrong-about-what-it-replaced.md). |
 | `SMALL` 31002691 | A versioned put crossed a first routing, and said `updated` whatever it had done. | The same. Its trace led to a way for two puts to say `created`. |
-| `CONDITIONS` 31003593, 31004953 | A majority had confirmed the write, and its mark was missing at the first routing. A replica then doubted it. | [Fixed](../bugs/overtaken-writes-get-500-or-no-credit-while-a-replica-is-away.md#writes-that-were-never-overtaken). |
+| `CONDITIONS` 31003593, 31004953 | A majority had confirmed the write, and its mark was missing at the first routing. A replica then doubted it. | [Changed, with no test that fails first](../bugs/overtaken-writes-get-500-or-no-credit-while-a-replica-is-away.md#writes-that-were-never-overtaken). |
 | `SMALL` 31007669 | A put of version 1 reached one replica at the first routing. A routed put passed over it, and a delete of version 2 followed. | That known issue. No other answer is true. |
 | `SMALL` 31000750 | A put with no routing was under way at the first routing, and a routed delete passed over it. | That known issue, for another routing. |
 | `COLLECTIONS` 31002938 | A versioned delete met one change of view after another for 340 ms, and a replica forgot its claim. | [A known issue](../bugs/a-versioned-write-gets-500-when-views-interrupt-it.md). |
