@@ -39,6 +39,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 ## Controllers and membership
 
 - [A node's stored catalog is checked as it joins](catalog-at-the-join.md)
+- [Going on from a retired controller's log](going-on-from-a-retired-log.md)
 - [One era and one set of controllers](one-era-and-one-set.md)
 - [A set of controllers that can change](changing-controllers.md)
 - [Holds, absent racks, and leave to stop](holds-and-rollouts.md)
@@ -104,6 +105,7 @@ A bug's file that names no cost records none for that fix alone. [The fixes sinc
 
 - [Requests that multiply, and the price of analysis](requests-that-multiply.md)
 - [Strict in a flood, and lenient in a fault](floods.md)
+- [A coordinator's own loop is a queue](a-full-loop.md)
 - [One window and one queue](one-rule-for-overload.md)
 - [Ride out a pause: more places in the window, and shorter ticks](riding-out-a-pause.md)
 - [Admit by a window, with a place to wait](admission-window.md)
@@ -300,4 +302,5 @@ The records behind [the manual's figures](../docs/performance.md), and the older
 - [The store: loads, disk, memory and upkeep](runs/store.md)
 - [Traffic on a wide cluster](runs/traffic.md)
 - [Runs of the promise checker](runs/promise-checker.md)
+- [A sweep of requests at several limits](runs/sweep-of-requests.md)
 - [Campaigns of the simulation](runs/simulation.md)

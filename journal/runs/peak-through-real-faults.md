@@ -125,7 +125,7 @@ Traffic began a minute after the load. The second step, after five minutes of it
 
 ## With the coordinator's loop counted as a queue
 
-**The question.** Nine in ten of the partial answers at 35,000 named a busy coordinator, and admission [now counts that loop](../floods.md). Does a sustained overload then leave the admitted searches complete, where the build before did not, on the same machines? And does 25,000 still hold with the heap's new table? One machine cannot say: its data nodes fill long before a coordinator's loop does.
+**The question.** Nine in ten of the partial answers at 35,000 named a busy coordinator, and admission [now counts that loop](../a-full-loop.md). Does a sustained overload then leave the admitted searches complete, where the build before did not, on the same machines? And does 25,000 still hold with the heap's new table? One machine cannot say: its data nodes fill long before a coordinator's loop does.
 
 One cluster, with TLS, slow shards and pauses, and no other fault. The data nodes ran `5f46fe4b`. The coordinators ran that, then the same with the earlier admission, and then the first again. Each step is 80 s in the first turn, which began about two minutes after the load, and 60 s in the others. No answer was wrong, and none was audited. No canary ran.
 

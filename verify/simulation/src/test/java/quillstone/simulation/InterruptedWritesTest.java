@@ -152,7 +152,11 @@ class InterruptedWritesTest {
     s.world.runFor(SECONDS);
     s.cluster.setStoreLatency(_ -> 50 * MILLIS);
 
-    s.world.after(20 * MILLIS, () -> begin(Y, s.put().withRouting("b")));
+    s.world.after(
+        20 * MILLIS,
+        () -> {
+          var _ = begin(Y, s.put().withRouting("b"));
+        });
     s.world.after(afterMillis * MILLIS, held::lift);
 
     assertThat(gist(s.world.await(slow))).isEqualTo("was absent");

@@ -199,10 +199,10 @@ class PagesTest {
     calls.ok("PUT /" + index + "/_doc/once", "{'body': 'damages upon appeal, and a car'}");
     calls.ok("PUT /" + index + "/_doc/twice", "{'body': 'car to auto'}");
     calls.ok("PUT /" + index + "/_doc/apart", "{'body': 'car hit one red car'}");
-    String search = "{'query': {'%s': {'body': {'query': 'car to car', 'slop': 2}}}}";
+    String search =
+        "{'query': {'%s': {'body': {'query': 'car to car', 'slop': 2}}}}".formatted(type);
 
-    assertThat(calls.ids(index, search.formatted(type)))
-        .containsExactlyInAnyOrder("twice", "apart");
+    assertThat(calls.ids(index, search)).containsExactlyInAnyOrder("twice", "apart");
   }
 
   @Test

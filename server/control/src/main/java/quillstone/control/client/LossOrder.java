@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -106,8 +105,7 @@ final class LossOrder {
   }
 
   /** Passes on the answers if the operator still waits. */
-  private void lookAt(
-      List<NodeId> controllers, Consumer<SortedMap<NodeId, Reply.Inspection>> then) {
+  private void lookAt(List<NodeId> controllers, Consumer<Map<NodeId, Reply.Inspection>> then) {
     long number = link.nextNumber();
     var questions = new LinkedHashMap<NodeId, Request>();
     controllers.forEach(
@@ -116,7 +114,7 @@ final class LossOrder {
         inspections
             .askAll(number, questions, timeoutNanos)
             .thenCompose(answers -> Presence.confirm(requester, answers)),
-        then::accept,
+        then,
         result::completeExceptionally);
   }
 
@@ -173,7 +171,11 @@ final class LossOrder {
     Prospect candidate = Objects.requireNonNull(prospects.get(node));
     List<NodeId> votes =
         candidate.voters().stream()
-            .filter(it -> prospects.get(it) instanceof Prospect own && own.wouldVoteFor(candidate))
+            .filter(
+                it -> {
+                  Prospect own = prospects.get(it);
+                  return own != null && own.wouldVoteFor(candidate);
+                })
             .toList();
     return votes.contains(node) && votes.size() > candidate.voters().size() / 2;
   }

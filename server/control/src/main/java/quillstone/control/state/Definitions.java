@@ -68,11 +68,12 @@ public record Definitions(
     List<CollectionEntry> entries =
         catalog.entries().stream()
             .map(
-                it ->
-                    other.catalog.ownerOf(it.id()) instanceof CollectionEntry known
-                            && !other.catalog.unsettled().contains(known.lineage())
-                        ? known
-                        : it)
+                it -> {
+                  CollectionEntry known = other.catalog.ownerOf(it.id());
+                  return known != null && !other.catalog.unsettled().contains(known.lineage())
+                      ? known
+                      : it;
+                })
             .toList();
     return new Definitions(catalog.withEntries(entries), restores, settings);
   }
