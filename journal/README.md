@@ -287,6 +287,7 @@ The records behind [the manual's figures](../docs/performance.md), and the older
 - [Figures of earlier builds](runs/earlier-figures.md)
 - [Cold nodes, and the cost of a query outside its search](runs/cold-nodes-and-overhead.md)
 - [The yardstick](runs/yardstick.md)
+- [One machine, after the heap's table](runs/one-machine-after-the-heaps-table.md)
 - [One machine, after the work on the limits](runs/one-machine-after-the-limits.md)
 - [One machine, with the beat and the table of all words](runs/one-machine-with-the-beat.md)
 - [The promises, checked after the latest fixes](runs/last-check-of-the-promises.md)

@@ -22,3 +22,5 @@ A run on heaps of 4 GB was stopped before its first seed had ended, for lack of 
 On 1,280 MB with the mappings' share full, 57 puts of 18 MB were stored beside 1,395 takedowns and 986 searches, of which none was refused. Small puts behind them got 500 in 19 of 277 tries.
 
 **Mistakes.** At first several searches of the sweep were past a limit at every size, such as a search box's two words in 1,000 fields, and so tested only a 400. The log shows the size at which each request was taken.
+
+The sweep was written before reports were charged. The request for the metrics is one, so its demand that every loan read 0 could never be met. It now demands that no report but that one is charged. To leave the metrics uncharged passed too, but was undone, since a scrape gathers the cluster's status like any other report.

@@ -7,6 +7,7 @@ import static quillstone.system.limits.SweptIndices.BYSTANDER;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -36,16 +37,29 @@ public final class RequestSweep {
   private static final List<Double> SHARES = List.of(1.0, 0.45, 0.2, 0.06, 0.01);
   private static final Executor THREADS = task -> Thread.ofVirtual().start(task);
 
+  /** The request for the metrics is a report itself, so this never reads 0. */
+  private static final String REPORTS = "quillstone_heap_borrowed_bytes{by=\"reports\"}";
+
   private final RunningCluster cluster;
   private final long heapBytes;
   private final SweptIndices indices = new SweptIndices(LONG ? 199 : 4);
   private final ConcurrentLinkedQueue<String> faults = new ConcurrentLinkedQueue<>();
+
+  /** No later one weighs less, or twice as much, since a seed adds only two indices. */
+  private final double oneReportBytes;
+
   private int takedowns;
 
   public RequestSweep(RunningCluster cluster, int heapMb) {
     this.cluster = cluster;
     heapBytes = (long) heapMb << 20;
     indices.create(cluster.http("n1"));
+    oneReportBytes =
+        cluster.names().stream()
+            .flatMap(node -> Collections.nCopies(3, node).stream())
+            .mapToDouble(node -> cluster.http(node).metric(REPORTS))
+            .min()
+            .orElseThrow();
   }
 
   public static LongStream seeds() {
@@ -160,7 +174,11 @@ public final class RequestSweep {
                     .filteredOn(line -> !line.contains("write_buffers"))
                     .filteredOn(line -> LONG || !line.matches(".*(merges|table_builds).*"))
                     .isNotEmpty()
+                    .filteredOn(line -> !line.startsWith(REPORTS))
                     .allMatch(line -> line.endsWith(" 0.0")));
+    await(node + "'s reports")
+        .atMost(PATIENCE)
+        .until(() -> cluster.http(node).metric(REPORTS) < 2 * oneReportBytes);
   }
 
   /** So that a campaign goes on to its next seed. */
