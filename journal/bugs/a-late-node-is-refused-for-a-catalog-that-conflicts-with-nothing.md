@@ -13,3 +13,5 @@
 **Test.** `LateCatalogsTest`.
 
 **Cost.** After a second loss, each reply to a heartbeat is some 40 bytes longer for each earlier one.
+
+**A second reader,** a model, found the changed oracle looser than the manual: once `CatalogDriver.mayConflict` excuses a refusal, it does so for every node and every later loss of that seed, and it counts a rejected change as unanswered. It can hide a needless refusal, though no loss of data. That is not mended.
